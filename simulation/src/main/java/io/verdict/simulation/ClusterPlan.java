@@ -5,6 +5,8 @@ import io.verdict.server.coordinator.CoordinatorConfig;
 import io.verdict.server.node.ComponentConfigs;
 import io.verdict.server.partition.BrokerConfig;
 import io.verdict.server.raft.RaftConfig;
+import io.verdict.server.runtime.MemoryConfig;
+import io.verdict.server.runtime.MemoryUse;
 import io.verdict.server.wal.StorageConfig;
 import java.time.Duration;
 import java.util.List;
@@ -54,7 +56,8 @@ record ClusterPlan(
             drawRaftConfig(context),
             drawControllerConfig(context),
             drawCoordinatorConfig(context),
-            drawBrokerConfig(context)));
+            drawBrokerConfig(context),
+            drawMemoryConfig(context)));
   }
 
   int getNodeCount() {
@@ -108,6 +111,16 @@ record ClusterPlan(
         context.drawElement(List.of(1, 16, 1024)) * KIB);
   }
 
+  private static MemoryConfig drawMemoryConfig(RunContext context) {
+    MemoryConfig config = MemoryConfig.DEFAULT;
+    for (MemoryUse use : List.of(MemoryUse.WRITES, MemoryUse.SENT_VOTES, MemoryUse.VOTE_TALLIES)) {
+      if (context.drawEvent(0.4)) {
+        config = config.withLimit(use, context.drawElement(List.of(16, 64)) * KIB);
+      }
+    }
+    return config;
+  }
+
   private static BrokerConfig drawBrokerConfig(RunContext context) {
     BrokerConfig defaults = BrokerConfig.DEFAULT;
     return new BrokerConfig(
@@ -119,8 +132,6 @@ record ClusterPlan(
         context.drawElement(List.of(KIB, 8 * KIB, defaults.chunkBytes())),
         defaults.maxProducers(),
         context.drawElement(List.of(32, defaults.maxOpenTransactions())),
-        context.drawElement(List.of(8, defaults.maxPendingWrites())),
-        context.drawElement(List.of(4L * KIB, defaults.maxWaitingBytes())),
         context.drawEvent(0.3) ? 1 : defaults.minRelayBrokerCount());
   }
 }

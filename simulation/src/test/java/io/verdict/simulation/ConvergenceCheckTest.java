@@ -145,8 +145,6 @@ class ConvergenceCheckTest {
                 CHUNK_BYTES,
                 broker.maxProducers(),
                 broker.maxOpenTransactions(),
-                broker.maxPendingWrites(),
-                broker.maxWaitingBytes(),
                 broker.minRelayBrokerCount())));
   }
 }

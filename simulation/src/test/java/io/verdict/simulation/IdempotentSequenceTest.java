@@ -461,8 +461,6 @@ class IdempotentSequenceTest {
             broker.chunkBytes(),
             /* maxProducers= */ 2_000,
             broker.maxOpenTransactions(),
-            broker.maxPendingWrites(),
-            broker.maxWaitingBytes(),
             broker.minRelayBrokerCount());
     return new ClusterPlan(
         3,

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.message.ProxyMessage.ProxyResponse;
 import io.verdict.protocol.net.Versions;
-import io.verdict.server.kafka.common.MemoryBudget;
 import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaTransport;
+import io.verdict.server.runtime.MemoryBudget;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;

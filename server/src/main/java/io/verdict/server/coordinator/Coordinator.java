@@ -71,6 +71,8 @@ import io.verdict.server.coordinator.epoch.ProducerManager;
 import io.verdict.server.coordinator.key.KeyManager;
 import io.verdict.server.coordinator.key.KeyRequest;
 import io.verdict.server.coordinator.key.KeyStoreUsage;
+import io.verdict.server.coordinator.store.RequestBudgets;
+import io.verdict.server.coordinator.store.ShardMemory;
 import io.verdict.server.coordinator.store.ShardStore;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.ReplicaHost;
@@ -116,7 +118,8 @@ public final class Coordinator {
     for (int number = 0; number < shardCount; number++) {
       int groupId = GroupIds.getShardGroupId(number);
       if (context.ownsGroup(groupId)) {
-        ShardStore store = new ShardStore(number, context.loop(), workers, stores, config);
+        ShardMemory memory = ShardMemory.divideHeap(context.memory(), config, shardCount);
+        ShardStore store = new ShardStore(number, context.loop(), workers, stores, config, memory);
         Shard shard =
             host.openReplica(
                 groupId,
@@ -138,7 +141,7 @@ public final class Coordinator {
     }
     setTargetVoters(description);
     registerTransactionHandlers(context.dispatcher());
-    new VoteCollector(context, brokers, config.maxPendingRequests()).registerHandlers();
+    new VoteCollector(context, brokers).registerHandlers();
     new BacklogReporter(context).registerHandlers();
     registerKeyHandlers(context.dispatcher());
     registerProducerHandlers(context.dispatcher());
@@ -516,7 +519,7 @@ public final class Coordinator {
 
   private boolean holdIfElected(int shardNumber, Runnable request) {
     Shard shard = getShard(shardNumber);
-    return shard != null && shard.holdIfElected(request);
+    return shard != null && shard.holdIfElected(RequestBudgets.QUERY_BYTES, request);
   }
 
   private void runIfLeader(int shardNumber, Consumer<ShardLeader> handler) {

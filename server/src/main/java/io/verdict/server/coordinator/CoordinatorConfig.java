@@ -12,8 +12,9 @@ import java.util.concurrent.TimeUnit;
  * @param resolveWindow how long after its log time a key handle may first be resolved, unless keys
  *     are permanent
  * @param producerIdleTimeout how long an epoch stays open without any activity
- * @param maxOpenProducers the open producer epochs of the whole cluster
- * @param maxPendingRequests the bound of each request queue of a leader
+ * @param maxOpenProducers the open producer epochs of the whole cluster, if the heap holds them
+ * @param maxPendingRequests the length of each of a leader's queues in usual requests, if the heap
+ *     holds them. It bounds their delay
  * @param logRetentionBytes the applied entries kept for lagging replicas and for inspection
  * @param expectsBrokers whether no key counts as unused before the first broker has registered;
  *     only tests of the coordinator alone turn it off

@@ -14,13 +14,10 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Reports a shard's last loss, and logs the operator's acknowledgement, on its leader. */
-record LossAcknowledger(ShardState state, LeaderLog log, int maxPendingRequests) {
+record LossAcknowledger(ShardState state, LeaderLog log) {
   /** Answers with the last loss, after acknowledging it if its id is {@code acknowledgedLossId}. */
   void handleRequest(Connection connection, long requestId, OptionalLong acknowledgedLossId) {
-    ErrorCode error =
-        log.getWaitingTaskCount() < maxPendingRequests
-            ? log.getResolutionError()
-            : ErrorCode.OVERLOADED;
+    ErrorCode error = log.getQueryError();
     if (error != ErrorCode.NONE) {
       connection.send(new LossStatus(requestId, error, null));
       return;

@@ -27,6 +27,7 @@ import io.verdict.server.raft.LogReader;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.StateMachine;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -103,7 +104,7 @@ final class Shard implements StateMachine {
       leader.transactions().handleRequest(request);
       return;
     }
-    if (holdIfElected(() -> handleRequest(request))) {
+    if (holdIfElected(request.getSizeBytes(), () -> handleRequest(request))) {
       return;
     }
 
@@ -153,10 +154,17 @@ final class Shard implements StateMachine {
   }
 
   /** Returns whether {@code request} is held, to run again once this replica serves or fails to. */
-  boolean holdIfElected(Runnable request) {
-    return isAwaitingFirstCommit()
-        && heldRequests.size() < config.maxPendingRequests()
-        && heldRequests.add(request);
+  boolean holdIfElected(int sizeBytes, Runnable request) {
+    MemoryBudget budget = store.memory.requests().commits();
+    if (!isAwaitingFirstCommit() || !budget.tryReserveBytes(sizeBytes)) {
+      return false;
+    }
+    heldRequests.add(
+        () -> {
+          budget.releaseBytes(sizeBytes);
+          request.run();
+        });
+    return true;
   }
 
   private boolean isAwaitingFirstCommit() {

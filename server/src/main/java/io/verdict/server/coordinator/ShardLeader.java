@@ -42,7 +42,7 @@ record ShardLeader(
       DeferralMarker deferralMarker,
       CoordinatorConfig config) {
 
-    LeaderLog log = new LeaderLog(replica, context, config, state);
+    LeaderLog log = new LeaderLog(replica, context, config, state, store.memory.requests());
     KeyManager keys = new KeyManager(state, store, log, config, context.cluster().getMetadata());
     EpochPropagator propagator = new EpochPropagator(state, log, context.cluster(), context.loop());
     DecisionResponder responder =
@@ -63,14 +63,13 @@ record ShardLeader(
             propagator,
             evictor,
             new EpochAllocator(
-                state, log, context.cluster().getMetadata(), context.loop().getRandom()),
-            config),
+                state, log, context.cluster().getMetadata(), context.loop().getRandom())),
         propagator,
         evictor,
-        new ProducerDirectory(state, store, log, transactions, config.maxPendingRequests()),
-        new CurrentTransactionFinder(state, store, log, transactions, config.maxPendingRequests()),
-        new LossAcknowledger(state, log, config.maxPendingRequests()),
-        new DeletionMarker(state, log, context, config.maxPendingRequests()),
+        new ProducerDirectory(state, store, log, transactions),
+        new CurrentTransactionFinder(state, store, log, transactions),
+        new LossAcknowledger(state, log),
+        new DeletionMarker(state, log, context),
         new DecisionReader(state, store, log));
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.server.runtime.MemoryBudget;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,12 +16,10 @@ import java.util.Map;
  * the limits is dropped, and its producer resends it.
  */
 final class ForwardingQueues {
-  private static final int MAX_TOTAL_BYTES = 32 << 20;
+  /** Bounds the delay of a message. */
+  private static final int MAX_CONNECTION_BYTES = 16 << 20;
 
-  /** One paused node must leave room for the others. */
-  private static final int MAX_CONNECTION_BYTES = MAX_TOTAL_BYTES / 2;
-
-  private static final int MESSAGE_OVERHEAD_BYTES = 64;
+  private static final int MESSAGE_OVERHEAD_BYTES = 128;
   private static final long BACKLOG_POLL_NANOS = MILLISECONDS.toNanos(1);
 
   /** 3,000 packets per second, if paced. */
@@ -32,20 +31,27 @@ final class ForwardingQueues {
 
   private static final class Backlog {
     final ArrayDeque<QueuedMessage> messages = new ArrayDeque<>(0);
-    int sizeBytes;
+
+    /** One paused node must leave room for the others. */
+    final MemoryBudget budget;
+
+    Backlog(MemoryBudget nodeBudget) {
+      budget = MemoryBudget.createFairShare(MAX_CONNECTION_BYTES, nodeBudget);
+    }
   }
 
   private final EventLoop loop;
+  private final MemoryBudget budget;
 
   /** Has every connection that has carried a message. */
   private final Map<Connection, Backlog> backlogs = new LinkedHashMap<>();
 
-  private int totalBytes;
   private boolean isPaced;
   private boolean isDrainScheduled;
   private long nextDrainNanos;
 
-  ForwardingQueues(EventLoop loop) {
+  ForwardingQueues(EventLoop loop, MemoryBudget nodeBudget) {
+    budget = new MemoryBudget(Long.MAX_VALUE, nodeBudget);
     this.loop = loop;
     nextDrainNanos = loop.getMonotonicNanos();
   }
@@ -55,13 +61,12 @@ final class ForwardingQueues {
   }
 
   void sendMessage(Connection connection, Message message, int payloadBytes) {
-    Backlog backlog = backlogs.computeIfAbsent(connection, unused -> new Backlog());
-    if (!isPaced && backlog.sizeBytes == 0 && connection.isWritable()) {
+    Backlog backlog = backlogs.computeIfAbsent(connection, unused -> new Backlog(budget));
+    int sizeBytes = payloadBytes + MESSAGE_OVERHEAD_BYTES;
+    if (!isPaced && backlog.messages.isEmpty() && connection.isWritable()) {
       connection.send(message);
-    } else if (backlog.sizeBytes < MAX_CONNECTION_BYTES && totalBytes < MAX_TOTAL_BYTES) {
-      int sizeBytes = payloadBytes + MESSAGE_OVERHEAD_BYTES;
+    } else if (backlog.budget.tryReserveBytes(sizeBytes)) {
       backlog.messages.add(new QueuedMessage(message, sizeBytes));
-      addBytes(backlog, sizeBytes);
       scheduleDrain();
     }
   }
@@ -75,12 +80,12 @@ final class ForwardingQueues {
   void removeConnection(Connection connection) {
     Backlog backlog = backlogs.remove(connection);
     if (backlog != null) {
-      totalBytes -= backlog.sizeBytes;
+      backlog.budget.close();
     }
   }
 
   private void scheduleDrain() {
-    if (!isDrainScheduled && totalBytes > 0) {
+    if (!isDrainScheduled && budget.getUsedBytes() > 0) {
       isDrainScheduled = true;
       long delayNanos = nextDrainNanos - loop.getMonotonicNanos();
       if (delayNanos > 0) {
@@ -100,23 +105,19 @@ final class ForwardingQueues {
     long pacingNanos =
         isPaced ? Math.min(packetCount * PACKET_INTERVAL_NANOS, MAX_PACING_NANOS) : 0;
     nextDrainNanos =
-        loop.getMonotonicNanos() + Math.max(pacingNanos, totalBytes > 0 ? BACKLOG_POLL_NANOS : 0);
+        loop.getMonotonicNanos()
+            + Math.max(pacingNanos, budget.getUsedBytes() > 0 ? BACKLOG_POLL_NANOS : 0);
     scheduleDrain();
   }
 
   /** Returns whether it has sent anything. */
   private boolean drainBacklog(Connection connection, Backlog backlog) {
-    int initialBytes = backlog.sizeBytes;
-    while (backlog.sizeBytes > 0 && connection.isWritable()) {
+    int initialCount = backlog.messages.size();
+    while (!backlog.messages.isEmpty() && connection.isWritable()) {
       QueuedMessage queued = backlog.messages.removeFirst();
-      addBytes(backlog, -queued.sizeBytes());
+      backlog.budget.releaseBytes(queued.sizeBytes());
       connection.send(queued.message());
     }
-    return backlog.sizeBytes < initialBytes;
-  }
-
-  private void addBytes(Backlog backlog, int byteCount) {
-    backlog.sizeBytes += byteCount;
-    totalBytes += byteCount;
+    return backlog.messages.size() < initialCount;
   }
 }

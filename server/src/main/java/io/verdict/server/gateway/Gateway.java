@@ -28,6 +28,7 @@ import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.ClientTiming;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MemoryUse;
 import io.verdict.server.runtime.MessageDispatcher;
 import io.verdict.server.runtime.MetadataFeed;
 import java.util.Arrays;
@@ -105,7 +106,8 @@ public final class Gateway implements ClusterView.Listener {
     cluster.addListener(gateway);
     long intervalNanos = new ClientTiming(cluster.getTiming()).getLeasePollNanos();
     context.loop().scheduleRepeating(intervalNanos, gateway::runTimers);
-    new RemoteClients(dispatcher, gateway.router).registerHandlers();
+    new RemoteClients(dispatcher, gateway.router, context.getBudget(MemoryUse.REMOTE_CLIENTS))
+        .registerHandlers();
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.verdict.protocol.message.GatewayMessage.ProbeLeader;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler.CloseReason;
+import io.verdict.server.runtime.MemoryBudget;
 import io.verdict.server.runtime.MessageDispatcher;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,12 +15,17 @@ import org.agrona.collections.Long2ObjectHashMap;
 
 /** Presents the requests that gateways forward to one event loop as those of its own clients. */
 final class RemoteClients {
+  /** A client with its identity, principal and map entry. */
+  private static final int CLIENT_BYTES = 160;
+
+  private final MemoryBudget budget;
   private final MessageDispatcher dispatcher;
   private final RequestRouter router;
   private final Map<Connection, Long2ObjectHashMap<RemoteClient>> clientsByGateway =
       new HashMap<>();
 
-  RemoteClients(MessageDispatcher dispatcher, RequestRouter router) {
+  RemoteClients(MessageDispatcher dispatcher, RequestRouter router, MemoryBudget budget) {
+    this.budget = budget;
     this.router = router;
     this.dispatcher = dispatcher;
   }
@@ -35,12 +41,16 @@ final class RemoteClients {
     if (!gateway.isOpen()) {
       return;
     }
-    RemoteClient client =
-        clientsByGateway
-            .computeIfAbsent(gateway, unused -> new Long2ObjectHashMap<>())
-            .computeIfAbsent(
-                request.client().clientId(),
-                (long unused) -> new RemoteClient(gateway, request.client()));
+    Long2ObjectHashMap<RemoteClient> clients =
+        clientsByGateway.computeIfAbsent(gateway, unused -> new Long2ObjectHashMap<>());
+    RemoteClient client = clients.get(request.client().clientId());
+    if (client == null) {
+      if (!budget.tryReserveBytes(CLIENT_BYTES)) {
+        return; // The producer resends its request.
+      }
+      client = new RemoteClient(gateway, request.client());
+      clients.put(request.client().clientId(), client);
+    }
     client.recordRequest();
     router.recordRequest(gateway);
     Message message = RemoteClient.decodeRequest(request.message());
@@ -56,6 +66,7 @@ final class RemoteClients {
     Long2ObjectHashMap<RemoteClient> clients = clientsByGateway.get(gateway);
     RemoteClient client = clients == null ? null : clients.remove(closed.clientId());
     if (client != null) {
+      budget.releaseBytes(CLIENT_BYTES);
       if (!closed.hasMoved()) {
         client.markDisconnected();
       }
@@ -67,6 +78,7 @@ final class RemoteClients {
   private void removeGateway(Connection gateway) {
     Long2ObjectHashMap<RemoteClient> clients = clientsByGateway.remove(gateway);
     if (clients != null) {
+      budget.releaseBytes((long) CLIENT_BYTES * clients.size());
       for (RemoteClient client : clients.values()) {
         dispatcher.onClose(client, CloseReason.LOST, "The gateway's connection has closed");
       }

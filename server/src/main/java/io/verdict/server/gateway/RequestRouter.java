@@ -15,6 +15,7 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Peer;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MemoryUse;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -63,7 +64,7 @@ final class RequestRouter implements ClusterView.Listener {
     nodeId = context.identity().nodeId();
     cluster = context.cluster();
     loop = context.loop();
-    queues = new ForwardingQueues(loop);
+    queues = new ForwardingQueues(loop, context.getBudget(MemoryUse.FORWARDED_MESSAGES));
     context.dispatcher().register(RelayRequest.class, this::relayRequest);
     context.dispatcher().register(RelayRoutesChanged.class, this::handleRelayRoutes);
     cluster.addListener(this);

@@ -28,6 +28,8 @@ import io.verdict.server.raft.core.RaftHost;
 import io.verdict.server.raft.core.RaftHost.LeaderCounts;
 import io.verdict.server.runtime.DeferralEvent;
 import io.verdict.server.runtime.LoopMetrics;
+import io.verdict.server.runtime.MemoryUse;
+import io.verdict.server.runtime.NodeMemory;
 import io.verdict.server.wal.NodeStorage;
 import io.verdict.server.wal.StorageMetrics;
 import java.io.ByteArrayOutputStream;
@@ -88,6 +90,7 @@ final class MetricsReport {
               report.addStorageMetrics(node.getStorage());
               report.addSpaceMetrics(loops, node.getStorage().getMetrics().availableBytes());
               report.addProcessMetrics();
+              report.addMemoryMetrics(node.getLoops().get(0).context().memory());
               return report;
             })
         .thenCombine(
@@ -302,6 +305,29 @@ final class MetricsReport {
         "Heap in use, including garbage.",
         runtime.totalMemory() - runtime.freeMemory());
     addGauge("heap_max_bytes", "The heap limit.", runtime.maxMemory());
+  }
+
+  private void addMemoryMetrics(NodeMemory memory) {
+    addBudgetGauges(
+        "memory_budget_used_bytes",
+        "The heap that counts against each budget.",
+        use -> memory.getBudget(use).getUsedBytes());
+    addBudgetGauges(
+        "memory_budget_limit_bytes",
+        "The use at which each budget refuses work.",
+        use -> memory.getBudget(use).getLimitBytes());
+  }
+
+  private void addBudgetGauges(String name, String help, ToDoubleFunction<MemoryUse> getValue) {
+    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(PREFIX + name).help(help);
+    for (MemoryUse use : MemoryUse.values()) {
+      gauge.dataPoint(
+          GaugeDataPointSnapshot.builder()
+              .labels(Labels.of("budget", use.name()))
+              .value(getValue.applyAsDouble(use))
+              .build());
+    }
+    metrics.add(gauge.build());
   }
 
   private void addGauge(String name, String help, Number value) {

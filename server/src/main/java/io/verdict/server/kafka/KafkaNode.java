@@ -11,6 +11,7 @@ import io.verdict.server.kafka.produce.ProduceApis;
 import io.verdict.server.kafka.proxy.ProxyForwarder;
 import io.verdict.server.partition.Broker;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.NodeMemory;
 import org.jspecify.annotations.Nullable;
 
 /** Wires the Kafka APIs of a node's event loops. It is thread-safe. */
@@ -18,9 +19,8 @@ public final class KafkaNode {
   private final NodeResources resources;
   private final FetchNode fetchNode;
 
-  /** Takes the limit on buffered requests, and separately on buffered responses. */
-  public KafkaNode(int loopCount, long bufferBytes) {
-    resources = new NodeResources(loopCount, bufferBytes);
+  public KafkaNode(int loopCount, NodeMemory memory) {
+    resources = new NodeResources(loopCount, memory);
     fetchNode = new FetchNode(loopCount);
   }
 

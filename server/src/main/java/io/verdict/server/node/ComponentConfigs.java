@@ -5,8 +5,10 @@ import io.verdict.server.controller.ControllerConfig;
 import io.verdict.server.coordinator.CoordinatorConfig;
 import io.verdict.server.partition.BrokerConfig;
 import io.verdict.server.raft.RaftConfig;
+import io.verdict.server.runtime.MemoryConfig;
 import io.verdict.server.wal.StorageConfig;
 import java.time.Duration;
+import java.util.Map;
 
 /** The sizes, limits and timeouts of a node's components. */
 public record ComponentConfigs(
@@ -14,7 +16,8 @@ public record ComponentConfigs(
     RaftConfig raft,
     ControllerConfig controller,
     CoordinatorConfig coordinator,
-    BrokerConfig broker) {
+    BrokerConfig broker,
+    MemoryConfig memory) {
   public static final ComponentConfigs DEFAULT =
       new ComponentConfigs(
           StorageConfig.DEFAULT,
@@ -26,6 +29,20 @@ public record ComponentConfigs(
   private static final long MIN_LOG_RETENTION_BYTES = 16 << 10;
   private static final Duration MIN_KEY_DURATION = Duration.ofMinutes(1);
   private static final Duration MAX_KEY_DURATION = Duration.ofDays(3_650);
+
+  /** Takes the memory budgets of {@link MemoryConfig#DEFAULT}. */
+  public ComponentConfigs(
+      StorageConfig storage,
+      RaftConfig raft,
+      ControllerConfig controller,
+      CoordinatorConfig coordinator,
+      BrokerConfig broker) {
+    this(storage, raft, controller, coordinator, broker, MemoryConfig.DEFAULT);
+  }
+
+  public ComponentConfigs withMemory(MemoryConfig memory) {
+    return new ComponentConfigs(storage, raft, controller, coordinator, broker, memory);
+  }
 
   /** Returns the defaults, changed by the settings that concern them. */
   static ComponentConfigs parseSettings(Settings settings) {
@@ -56,7 +73,8 @@ public record ComponentConfigs(
                 settings.getInteger(
                     Setting.TRANSACTION_DEFERRAL_DELAY_PERCENT, BrokerConfig.NO_DEFERRAL, 100_000),
                 getBlockingTimeout(settings),
-                settings.getInteger(Setting.GATEWAY_RELAY_MIN_BROKERS, 1, Integer.MAX_VALUE)));
+                settings.getInteger(Setting.GATEWAY_RELAY_MIN_BROKERS, 1, Integer.MAX_VALUE)),
+        new MemoryConfig(Runtime.getRuntime().maxMemory(), Map.of()));
   }
 
   private static Duration getBlockingTimeout(Settings settings) {

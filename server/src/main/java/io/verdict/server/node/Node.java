@@ -43,6 +43,7 @@ import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.LoopMetrics;
 import io.verdict.server.runtime.LoopWatchdog;
 import io.verdict.server.runtime.MessageDispatcher;
+import io.verdict.server.runtime.NodeMemory;
 import io.verdict.server.security.AccessPolicy;
 import io.verdict.server.security.Authorizer;
 import io.verdict.server.security.MessageGuard;
@@ -72,6 +73,7 @@ public final class Node {
   private final ForeignNodes foreignNodes;
   private final Worker identityWorker;
   private final LeadershipRegistry leaderships;
+  private final NodeMemory memory;
   private final BrokerNode brokerNode;
   private final KafkaNode kafkaNode;
   private final GroupNode groupNode;
@@ -106,8 +108,9 @@ public final class Node {
         new WitnessStore(
             environment.disk(), config.nodeId(), config.advertisedListener(), config.controllers());
     identityWorker = environment.workers().createWorker("identity");
-    brokerNode = new BrokerNode(loops.size(), components.broker(), environment.workers());
-    kafkaNode = new KafkaNode(loops.size(), Runtime.getRuntime().maxMemory() / 8);
+    memory = new NodeMemory(components.memory());
+    brokerNode = new BrokerNode(loops.size(), components.broker(), memory, environment.workers());
+    kafkaNode = new KafkaNode(loops.size(), memory);
     groupNode = new GroupNode(loops.size(), environment.workers());
     nodeLoops = new AtomicReferenceArray<>(loops.size());
   }
@@ -264,7 +267,8 @@ public final class Node {
             dispatcher,
             cluster,
             authorizer,
-            new LoopMetrics());
+            new LoopMetrics(),
+            memory);
     DiscoveryHandler.register(context);
     Gateway.startGateway(context, cluster, components.broker().minRelayBrokerCount());
     acceptTunnels(context, cluster);

@@ -24,6 +24,7 @@ import io.verdict.protocol.transaction.Limits;
 import io.verdict.runtime.Worker;
 import io.verdict.server.partition.compaction.CompactionQueue;
 import io.verdict.server.partition.deferral.DeferralScheduler;
+import io.verdict.server.partition.log.ReplicaSetBudgets;
 import io.verdict.server.partition.read.MarkerReader;
 import io.verdict.server.partition.read.SearchQueue;
 import io.verdict.server.partition.transaction.DeletionAborts;
@@ -36,6 +37,8 @@ import io.verdict.server.partition.write.WriteHandler;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.ReplicaHost;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MemoryBudget;
+import io.verdict.server.runtime.MemoryUse;
 import io.verdict.server.runtime.MessageDispatcher;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -56,6 +59,9 @@ import org.slf4j.LoggerFactory;
 public final class Broker {
   private static final Logger LOG = LoggerFactory.getLogger(Broker.class);
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Each update of the memory shares reads every partition of the cluster. */
+  private static final long SHARE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final LoopContext loopContext;
   private final EventLoop loop;
@@ -79,13 +85,20 @@ public final class Broker {
 
   private double maintenanceCredit;
   private boolean isMetadataCurrent;
+  private boolean areSharesOutdated;
+  private long nextShareUpdateNanos = Long.MIN_VALUE;
 
   /** Opens the stored partitions, and registers for messages and metadata changes. */
-  public Broker(
-      LoopContext loopContext, ReplicaHost host, BrokerConfig config, Worker compactionWorker) {
+  Broker(
+      LoopContext loopContext,
+      ReplicaHost host,
+      BrokerConfig config,
+      ReplicaSetBudgets stateBudgets,
+      Worker compactionWorker) {
     this.loopContext = loopContext;
     this.loop = loopContext.loop();
     this.host = host;
+    MemoryBudget writeBudget = loopContext.getBudget(MemoryUse.WRITES);
     ProducerRegistry producers = new ProducerRegistry(loopContext, config);
     shardSender = new ShardSender(loopContext);
     TransactionMonitor monitor = new TransactionMonitor(loopContext, producers, shardSender);
@@ -95,6 +108,8 @@ public final class Broker {
             loop,
             loopContext.cluster(),
             config,
+            writeBudget,
+            stateBudgets,
             producers,
             monitor,
             deferrals,
@@ -104,7 +119,7 @@ public final class Broker {
             leadersWithMarkers::add);
     this.writeHandler = new WriteHandler(loopContext, producers, partitions);
     this.deletionAborts = new DeletionAborts(loopContext);
-    this.takeovers = new TakeoverQueue(loop, config.maxWaitingBytes());
+    this.takeovers = new TakeoverQueue(loop, writeBudget);
     this.timeoutSuspender = new TimeoutSuspender(loop, loopContext.cluster());
 
     for (int groupId : host.getStoredGroupIds()) {
@@ -200,12 +215,23 @@ public final class Broker {
     }
   }
 
+  private void updateMemoryShares(long nowNanos) {
+    if (areSharesOutdated && nowNanos >= nextShareUpdateNanos && loopContext.loopIndex() == 0) {
+      nextShareUpdateNanos = nowNanos + SHARE_INTERVAL_NANOS;
+      areSharesOutdated = false;
+      context
+          .stateBudgets()
+          .updateLimits(loopContext.cluster().getMetadata(), loopContext.identity().nodeId());
+    }
+  }
+
   private void runTimers() {
     long nowNanos = loop.getMonotonicNanos();
     context.producers().runTimers(nowNanos);
     timeoutSuspender.extendDeadlines(maintenanceQueue);
     context.monitor().runTimers(nowNanos);
     takeovers.runTimers(nowNanos);
+    updateMemoryShares(nowNanos);
     while (!leadersWithMarkers.isEmpty()) {
       leadersWithMarkers.removeFirst().flushMarkers();
     }
@@ -234,6 +260,7 @@ public final class Broker {
       return;
     }
     int[] groupIds = wasCurrent ? changedGroupIds : listGroupIds(metadata);
+    areSharesOutdated |= groupIds.length > 0;
     for (int groupId : groupIds) {
       if (loopContext.ownsGroup(groupId) && !archivingGroupIds.contains(groupId)) {
         reconcilePartition(metadata, groupId);
@@ -288,6 +315,7 @@ public final class Broker {
       partition = openPartition(groupId, placement.initialVoters());
     }
     partition.configureTopic(Objects.requireNonNull(metadata.getTopic(placement.topicId())));
+    partition.setReplicaSet(placement.targetNodeIds());
     Replica replica = partition.getReplica();
     replica.setTargetVoters(placement.targetNodeIds());
     if (placement.leaderId() == identity.nodeId()

@@ -16,11 +16,8 @@ import java.time.Duration;
  *     IdempotentExpiration}
  * @param retentionCheckInterval how often retention is applied to each replica
  * @param chunkBytes the size to which compaction fills a log entry with surviving records
- * @param maxProducers the limit of producers per partition, and of producer epochs per event loop
+ * @param maxProducers the limit of producers per partition, which bounds the size of one snapshot
  * @param maxOpenTransactions the limit of transactions without a marker, per partition
- * @param maxPendingWrites the limit of unacknowledged writes per partition
- * @param maxWaitingBytes the limit, per event loop, of the writes that wait for a producer check,
- *     of those that wait for a takeover, and of those that wait for deferred transactions
  * @param minRelayBrokerCount the cluster size from which a gateway sends writes through relays
  */
 public record BrokerConfig(
@@ -32,8 +29,6 @@ public record BrokerConfig(
     int chunkBytes,
     int maxProducers,
     int maxOpenTransactions,
-    int maxPendingWrites,
-    long maxWaitingBytes,
     int minRelayBrokerCount) {
 
   public static final int NO_DEFERRAL = -1;
@@ -51,8 +46,6 @@ public record BrokerConfig(
           256 << 10,
           200_000,
           100_000,
-          50_000,
-          32L << 20,
           129);
 
   /** Replaces the values that an operator can set. */
@@ -67,8 +60,6 @@ public record BrokerConfig(
         chunkBytes,
         maxProducers,
         maxOpenTransactions,
-        maxPendingWrites,
-        maxWaitingBytes,
         minRelayBrokerCount);
   }
 }

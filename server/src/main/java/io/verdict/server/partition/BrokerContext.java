@@ -8,9 +8,11 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.server.partition.compaction.CompactionQueue;
 import io.verdict.server.partition.deferral.DeferralScheduler;
+import io.verdict.server.partition.log.ReplicaSetBudgets;
 import io.verdict.server.partition.read.SearchQueue;
 import io.verdict.server.partition.transaction.TransactionMonitor;
 import io.verdict.server.partition.write.ProducerRegistry;
+import io.verdict.server.runtime.MemoryBudget;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,8 @@ public record BrokerContext(
     EventLoop loop,
     ClusterView cluster,
     BrokerConfig config,
+    MemoryBudget writeBudget,
+    ReplicaSetBudgets stateBudgets,
     ProducerRegistry producers,
     TransactionMonitor monitor,
     DeferralScheduler deferrals,

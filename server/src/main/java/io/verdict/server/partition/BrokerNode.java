@@ -7,8 +7,10 @@ import io.verdict.protocol.message.BrokerMessage.OpenTransaction;
 import io.verdict.protocol.message.BrokerMessage.OpenTransactionList;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.runtime.Worker;
+import io.verdict.server.partition.log.ReplicaSetBudgets;
 import io.verdict.server.raft.ReplicaHost;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.NodeMemory;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,10 +24,12 @@ public final class BrokerNode {
   private static final int MAX_LISTED_TRANSACTIONS = 10_000;
 
   private final BrokerConfig config;
+  private final ReplicaSetBudgets stateBudgets;
   private final Worker compactionWorker;
   private final AtomicReferenceArray<@Nullable Broker> brokers;
 
-  public BrokerNode(int loopCount, BrokerConfig config, Worker.Factory workers) {
+  public BrokerNode(int loopCount, BrokerConfig config, NodeMemory memory, Worker.Factory workers) {
+    this.stateBudgets = new ReplicaSetBudgets(memory);
     this.config = config;
     this.compactionWorker = workers.createWorker("compaction");
     this.brokers = new AtomicReferenceArray<>(loopCount);
@@ -33,7 +37,7 @@ public final class BrokerNode {
 
   /** Creates the broker of one event loop; called on that loop. */
   public Broker startBroker(LoopContext context, ReplicaHost host) {
-    Broker broker = new Broker(context, host, config, compactionWorker);
+    Broker broker = new Broker(context, host, config, stateBudgets, compactionWorker);
     brokers.set(context.loopIndex(), broker);
     context
         .dispatcher()

@@ -23,11 +23,13 @@ import io.verdict.server.partition.log.PartitionState;
 import io.verdict.server.partition.log.Retention;
 import io.verdict.server.partition.log.SegmentHeads;
 import io.verdict.server.partition.log.SourceOffsets;
+import io.verdict.server.partition.log.StateAccount;
 import io.verdict.server.partition.log.WriteEntry;
 import io.verdict.server.partition.read.PartitionReader;
 import io.verdict.server.partition.transaction.PartitionTransaction;
 import io.verdict.server.partition.write.IdempotentExpiration;
 import io.verdict.server.partition.write.KeyedLog;
+import io.verdict.server.partition.write.RequestBudget;
 import io.verdict.server.partition.write.SequenceState;
 import io.verdict.server.partition.write.WriteFinder;
 import io.verdict.server.partition.write.WriteHandler;
@@ -46,6 +48,9 @@ import org.jspecify.annotations.Nullable;
 public final class Partition {
   /** Clients cannot write to this topic; the group coordinator does, through {@link KeyedLog}. */
   public static final String CONSUMER_OFFSETS_TOPIC = OffsetsTopic.NAME;
+
+  public final RequestBudget requestBudget;
+  public final StateAccount stateAccount;
 
   private final BrokerContext context;
   private final Replica replica;
@@ -81,10 +86,13 @@ public final class Partition {
   private Partition(BrokerContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
+    this.requestBudget = new RequestBudget(context.writeBudget());
+    // The replica set is unknown until the metadata has arrived.
+    this.stateAccount = new StateAccount(context.stateBudgets().getShare());
     this.state = new PartitionState(new byte[0], 0, 0);
     this.segmentHeads = new SegmentHeads(replica);
     this.reader = new PartitionReader(this, replica, segmentHeads, context.searches());
-    this.writeFinder = new WriteFinder(context.loop(), this, context.config().maxPendingWrites());
+    this.writeFinder = new WriteFinder(context.loop(), this);
     this.retention = new Retention(context, this, replica, segmentHeads);
     this.idempotentExpiration = new IdempotentExpiration(context.config());
   }
@@ -254,15 +262,18 @@ public final class Partition {
       query.accept(activeLeader != null);
       return;
     }
-    activeLeader.deferrals.holdRequest(
-        null,
-        holdError -> {
-          if (holdError == ErrorCode.NONE) {
-            activeLeader.runAfterPendingWrites(error -> query.accept(error == ErrorCode.NONE));
-          } else {
-            query.accept(false);
-          }
-        });
+    requestBudget.admitRequest(
+        error -> query.accept(error == ErrorCode.NONE),
+        callback ->
+            activeLeader.deferrals.holdRequest(
+                null,
+                holdError -> {
+                  if (holdError == ErrorCode.NONE) {
+                    activeLeader.runAfterPendingWrites(callback);
+                  } else {
+                    callback.accept(holdError);
+                  }
+                }));
   }
 
   /**
@@ -335,6 +346,17 @@ public final class Partition {
             : Limits.MAX_BATCH_BYTES;
   }
 
+  void setReplicaSet(int[] nodeIds) {
+    stateAccount.moveToShare(context.stateBudgets().getShare(nodeIds), state);
+  }
+
+  /** Counts the current size of the state against its budgets. */
+  public void updateStateSize() {
+    if (!isDeleted) {
+      stateAccount.updateSize(state);
+    }
+  }
+
   /** Returns whether this is a partition of the offsets topic. */
   public boolean isInternal() {
     return isInternal;
@@ -359,7 +381,9 @@ public final class Partition {
     if (activeLeader != null) {
       activeLeader.cleaner.runMaintenance(getTopicConfig());
       activeLeader.sweepProducers(
-          nowNanos, idempotentExpiration.getExpiredOffset(state.sequences.getSize()));
+          nowNanos,
+          idempotentExpiration.getExpiredOffset(
+              state.sequences.getSize(), stateAccount.needsProducerExpiration()));
     }
   }
 
@@ -425,6 +449,7 @@ public final class Partition {
 
   void markDeleted(ErrorCode pendingWriteError) {
     isDeleted = true;
+    stateAccount.releaseMemory();
     segmentHeads.close();
     closeLeader(pendingWriteError);
   }
@@ -497,6 +522,7 @@ public final class Partition {
       } else {
         applyWrite(index, term, new WriteEntry(payload));
       }
+      updateStateSize();
     }
 
     @Override
@@ -526,6 +552,7 @@ public final class Partition {
               snapshot,
               context.loop().getMonotonicNanos(),
               context.getTiming().getUnknownTimeoutNanos());
+      updateStateSize();
       sourceOffsets = PartitionSnapshot.splitSnapshot(snapshot).sourceOffsets();
       hasStoredSourceOffsets |= !sourceOffsets.equals(SourceOffsets.UNKNOWN);
       if (snapshot.length > 0) {

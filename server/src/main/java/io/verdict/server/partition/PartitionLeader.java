@@ -19,6 +19,7 @@ import io.verdict.server.partition.write.DuplicateWrites;
 import io.verdict.server.partition.write.ExpiredProducers;
 import io.verdict.server.partition.write.KeyedLog;
 import io.verdict.server.partition.write.ProducerEpoch;
+import io.verdict.server.partition.write.RequestBudget;
 import io.verdict.server.partition.write.SequenceOwner;
 import io.verdict.server.partition.write.SequenceState;
 import io.verdict.server.partition.write.SequenceTable;
@@ -113,6 +114,10 @@ public final class PartitionLeader {
   /** The replica may report the loss of leadership later than it happens. */
   public boolean isActive() {
     return !isClosed && replica.isLeader() && replica.getTerm() == leaderEpoch;
+  }
+
+  public RequestBudget getRequestBudget() {
+    return partition.requestBudget;
   }
 
   public boolean isCutOff() {
@@ -228,10 +233,6 @@ public final class PartitionLeader {
   }
 
   private void processWrite(WriteRequest request, @Nullable SequenceState previous) {
-    if (pendingWrites.size() >= context.config().maxPendingWrites()) {
-      request.refuse(ErrorCode.OVERLOADED);
-      return;
-    }
     if (!request.kind().isSequenced()) {
       appendWrite(request, 0, null);
       return;
@@ -245,6 +246,8 @@ public final class PartitionLeader {
       // A stock client retries OVERLOADED, and expiration makes room for it.
       request.refuse(
           request.kind() == WriteKind.IDEMPOTENT ? ErrorCode.OVERLOADED : ErrorCode.LIMIT_EXCEEDED);
+    } else if (previous == null && !partition.stateAccount.admitsNewProducer(request.kind())) {
+      request.refuse(ErrorCode.OVERLOADED);
     } else if (request.sequence() == request.lowestPendingSequence()) {
       appendWrite(request, request.sequence(), null);
     } else {
@@ -337,8 +340,9 @@ public final class PartitionLeader {
       if (transaction != null && transaction.sizeBytes > Limits.MAX_TRANSACTION_BYTES) {
         return ErrorCode.LIMIT_EXCEEDED;
       }
-      if (transaction == null
-          && state.getUnmarkedTransactionCount() >= context.config().maxOpenTransactions()) {
+      if ((transaction == null
+              && state.getUnmarkedTransactionCount() >= context.config().maxOpenTransactions())
+          || !partition.stateAccount.admitsTransactionalWrite(transaction == null)) {
         return ErrorCode.OVERLOADED;
       }
     }

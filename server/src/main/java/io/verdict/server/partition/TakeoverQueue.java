@@ -1,6 +1,8 @@
 package io.verdict.server.partition;
 
 import io.verdict.protocol.net.Clock;
+import io.verdict.server.partition.write.RequestBudget;
+import io.verdict.server.runtime.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -12,12 +14,9 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 final class TakeoverQueue {
 
-  private static final int REQUEST_OVERHEAD_BYTES = 200;
-
   private final Clock clock;
-  private final long maxBytes;
+  private final MemoryBudget budget;
   private final Int2ObjectHashMap<Takeover> takeoversByGroup = new Int2ObjectHashMap<>();
-  private long heldBytes;
 
   private static final class Takeover {
     final int groupId;
@@ -31,9 +30,9 @@ final class TakeoverQueue {
     }
   }
 
-  TakeoverQueue(Clock clock, long maxBytes) {
+  TakeoverQueue(Clock clock, MemoryBudget budget) {
     this.clock = clock;
-    this.maxBytes = maxBytes;
+    this.budget = budget;
   }
 
   void startTakeover(int groupId, long timeoutNanos) {
@@ -51,9 +50,10 @@ final class TakeoverQueue {
       return;
     }
     takeover.requests.add(request);
-    takeover.heldBytes += sizeBytes + REQUEST_OVERHEAD_BYTES;
-    heldBytes += sizeBytes + REQUEST_OVERHEAD_BYTES;
-    if (heldBytes > maxBytes) {
+    takeover.heldBytes += sizeBytes + RequestBudget.OVERHEAD_BYTES;
+    budget.reserveBytes(sizeBytes + RequestBudget.OVERHEAD_BYTES);
+    // The other half is for the partitions that are serving.
+    if (budget.isHalfUsed()) {
       endTakeover(groupId);
     }
   }
@@ -62,7 +62,7 @@ final class TakeoverQueue {
   void endTakeover(int groupId) {
     Takeover takeover = takeoversByGroup.remove(groupId);
     if (takeover != null) {
-      heldBytes -= takeover.heldBytes;
+      budget.releaseBytes(takeover.heldBytes);
       takeover.requests.forEach(Runnable::run);
     }
   }

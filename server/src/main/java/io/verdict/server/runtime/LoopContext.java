@@ -15,7 +15,8 @@ public record LoopContext(
     MessageDispatcher dispatcher,
     ClusterView cluster,
     Authorizer authorizer,
-    LoopMetrics metrics) {
+    LoopMetrics metrics,
+    NodeMemory memory) {
   /** Creates the context of a node that does not authenticate its clients. */
   public LoopContext(
       NodeIdentity identity,
@@ -32,7 +33,12 @@ public record LoopContext(
         dispatcher,
         cluster,
         Authorizer.UNRESTRICTED,
-        new LoopMetrics());
+        new LoopMetrics(),
+        new NodeMemory(MemoryConfig.DEFAULT));
+  }
+
+  public MemoryBudget getBudget(MemoryUse use) {
+    return memory.getBudget(use);
   }
 
   public boolean ownsGroup(int groupId) {

@@ -18,8 +18,8 @@ import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.timing.Timing;
-import io.verdict.server.partition.Broker;
 import io.verdict.server.partition.BrokerConfig;
+import io.verdict.server.partition.BrokerNode;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.raft.RaftConfig;
 import io.verdict.server.raft.Replica;
@@ -181,7 +181,9 @@ final class ControllerCluster {
     List<ReplicaId> voters = CONTROLLER_IDS.stream().map(id -> new ReplicaId(id, id)).toList();
     int nodeId = identity.nodeId();
     if (!CONTROLLER_IDS.contains(nodeId)) {
-      new Broker(context, host, BrokerConfig.DEFAULT, /* compactionWorker= */ task -> {});
+      new BrokerNode(
+              context.loopCount(), BrokerConfig.DEFAULT, context.memory(), name -> task -> {})
+          .startBroker(context, host);
       new PartitionReporter(context, host::getReplica);
       new ServiceReporter(context, host.getPeerMonitor(), store);
       if (loopIndex == 0) {

@@ -12,6 +12,7 @@ import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.Timing;
 import io.verdict.server.partition.read.ReadResult;
+import io.verdict.server.runtime.MemoryUse;
 import io.verdict.server.wal.StorageConfig;
 import io.verdict.testkit.simulator.Simulator;
 import java.nio.ByteBuffer;
@@ -139,6 +140,11 @@ public final class BrokerFixture {
   public void restartWithProductionStorage() {
     nodes.forEach(node -> node.storageConfig = StorageConfig.createForHeap(384 << 20));
     restartAllNodes();
+  }
+
+  public void restartWithLimit(MemoryUse use, long limitBytes) {
+    nodes.forEach(node -> node.memoryConfig = node.memoryConfig.withLimit(use, limitBytes));
+    restartWithProductionStorage();
   }
 
   /** Moves the replica of node 0 to node 3, which then leads. */

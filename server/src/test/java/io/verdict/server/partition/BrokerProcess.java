@@ -21,7 +21,12 @@ import io.verdict.protocol.timing.Timing;
 import io.verdict.server.raft.RaftConfig;
 import io.verdict.server.raft.core.RaftHost;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.LoopMetrics;
+import io.verdict.server.runtime.MemoryConfig;
+import io.verdict.server.runtime.MemoryUse;
 import io.verdict.server.runtime.MessageDispatcher;
+import io.verdict.server.runtime.NodeMemory;
+import io.verdict.server.security.Authorizer;
 import io.verdict.server.wal.NodeStorage;
 import io.verdict.server.wal.StorageConfig;
 import io.verdict.testkit.simulator.SimulatedDisk;
@@ -46,6 +51,9 @@ public final class BrokerProcess {
 
   /** Applies from the next start. */
   StorageConfig storageConfig = StorageConfig.TINY;
+
+  /** Applies from the next start. */
+  MemoryConfig memoryConfig = MemoryConfig.DEFAULT;
 
   private long incarnationId;
   private @Nullable Incarnation incarnation;
@@ -83,6 +91,10 @@ public final class BrokerProcess {
 
   EventLoop getLoop() {
     return getIncarnation().loop;
+  }
+
+  long getUsedBytes(MemoryUse use) {
+    return getIncarnation().memory.getBudget(use).getUsedBytes();
   }
 
   public Broker getBroker() {
@@ -139,6 +151,7 @@ public final class BrokerProcess {
     final SimulatedProcess process = fixture.simulator.startProcess(getHost(), 1);
     final EventLoop loop = process.getLoops().get(0);
     final MessageDispatcher dispatcher = new MessageDispatcher();
+    final NodeMemory memory = new NodeMemory(memoryConfig);
     final MetadataImage metadata = new MetadataImage();
     final List<Listener> listeners = new ArrayList<>();
     final Map<Integer, Connection> connections = new TreeMap<>();
@@ -150,7 +163,17 @@ public final class BrokerProcess {
       process.setLocalIdentity(getIdentity());
       NodeStorage storage = NodeStorage.open(disk, process, process.getLoops(), storageConfig);
       storage.enableCheckpoints();
-      LoopContext context = new LoopContext(getIdentity(), loop, 0, 1, dispatcher, this);
+      LoopContext context =
+          new LoopContext(
+              getIdentity(),
+              loop,
+              0,
+              1,
+              dispatcher,
+              this,
+              Authorizer.UNRESTRICTED,
+              new LoopMetrics(),
+              memory);
       dispatcher.addCloseListener((connection, reason) -> connections.values().remove(connection));
       loop.execute(
           () -> {
@@ -160,7 +183,8 @@ public final class BrokerProcess {
                     storage.getLogStore(0),
                     (connection, position) -> {},
                     RaftConfig.DEFAULT);
-            broker = new BrokerNode(1, BrokerConfig.DEFAULT, process).startBroker(context, host);
+            broker =
+                new BrokerNode(1, BrokerConfig.DEFAULT, memory, process).startBroker(context, host);
           });
       process.listen(getAddress(nodeId), loopIndex -> dispatcher);
     }

@@ -4,6 +4,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.state.LeaderLog;
+import io.verdict.server.runtime.MemoryBudget;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -26,7 +27,7 @@ final class CommitQueue {
   private final EventLoop loop;
   private final LeaderLog log;
   private final DecisionResponder responder;
-  private final int maxPendingRequests;
+  private final MemoryBudget budget;
   private final Consumer<TransactionRequest> requestHandler;
   private final Map<TransactionId, TransactionRequest> requests = new LinkedHashMap<>();
   private final int maxReadCount;
@@ -46,7 +47,7 @@ final class CommitQueue {
     this.loop = loop;
     this.log = log;
     this.responder = responder;
-    this.maxPendingRequests = maxPendingRequests;
+    budget = log.budgets.commits();
     this.requestHandler = requestHandler;
     maxReadCount = Math.max(1, maxPendingRequests / READ_LIMIT_DIVISOR);
     maxStartedCount = Math.max(maxReadCount + 1, maxPendingRequests / STARTED_LIMIT_DIVISOR);
@@ -54,7 +55,8 @@ final class CommitQueue {
 
   /** Returns whether {@code request} may start now. Otherwise it is queued or refused. */
   boolean admitRequest(TransactionRequest.Commit request) {
-    if (startedCount + requests.size() >= maxPendingRequests && !containsRequest(request.id())) {
+    // A request that leaves the queue was admitted when it entered.
+    if (!draining && budget.isExhausted() && !containsRequest(request.id())) {
       responder.sendUndecided(request, ErrorCode.OVERLOADED);
       return false;
     }
@@ -62,20 +64,25 @@ final class CommitQueue {
       return true;
     }
     // A resend replaces the earlier copy and keeps its position.
-    requests.put(request.id(), request);
+    budget.reserveBytes(request.getSizeBytes());
+    releaseMemory(requests.put(request.id(), request));
     return false;
   }
 
   @Nullable TransactionRequest removeRequest(TransactionId id) {
-    return requests.isEmpty() ? null : requests.remove(id);
+    TransactionRequest removed = requests.isEmpty() ? null : requests.remove(id);
+    releaseMemory(removed);
+    return removed;
+  }
+
+  private void releaseMemory(@Nullable TransactionRequest request) {
+    if (request != null) {
+      budget.releaseBytes(request.getSizeBytes());
+    }
   }
 
   boolean containsRequest(TransactionId id) {
     return requests.containsKey(id);
-  }
-
-  int getStartedCount() {
-    return startedCount;
   }
 
   void onCommitStarted() {
@@ -111,7 +118,7 @@ final class CommitQueue {
     draining = true;
     while (log.isActive() && hasCapacity() && !requests.isEmpty()) {
       TransactionRequest oldest = requests.values().iterator().next();
-      requests.remove(oldest.id());
+      removeRequest(oldest.id());
       requestHandler.accept(oldest);
     }
     draining = false;

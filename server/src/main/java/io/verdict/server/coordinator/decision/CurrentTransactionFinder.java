@@ -21,11 +21,7 @@ import java.util.function.Consumer;
  * transaction stays the current one, so an epoch is a run of commits and at most one abort.
  */
 public record CurrentTransactionFinder(
-    ShardState state,
-    ShardStore store,
-    LeaderLog log,
-    TransactionManager transactions,
-    int maxPendingRequests) {
+    ShardState state, ShardStore store, LeaderLog log, TransactionManager transactions) {
   public void handleRequest(Connection connection, GetCurrentTransaction request) {
     runRead(
         () -> reportTransaction(connection, request),
@@ -49,10 +45,7 @@ public record CurrentTransactionFinder(
   }
 
   private void runRead(Runnable read, Consumer<ErrorCode> onRefusal) {
-    ErrorCode error =
-        log.getWaitingTaskCount() + store.getPendingQueryCount() < maxPendingRequests
-            ? log.getResolutionError()
-            : ErrorCode.OVERLOADED;
+    ErrorCode error = log.getQueryError();
     if (error == ErrorCode.NONE) {
       log.confirmLeadership(read);
     } else {

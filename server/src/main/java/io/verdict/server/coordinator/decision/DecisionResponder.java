@@ -12,8 +12,6 @@ import java.util.Set;
 
 /** Sends the answers of a shard's leader to requesters, and its decisions to participants. */
 public final class DecisionResponder {
-  /** Beyond this backlog of the store, a status omits the log index instead of adding to it. */
-  private static final int MAX_PENDING_INDEX_QUERIES = 200_000;
 
   private final ShardState state;
   private final ShardStore store;
@@ -34,7 +32,10 @@ public final class DecisionResponder {
     this.metrics = metrics;
   }
 
-  /** Answers on any replica. Only a client's query waits for the decision's log index. */
+  /**
+   * Answers on any replica. Only a client's query waits for the decision's log index, if there is
+   * memory.
+   */
   public static void sendAppliedDecision(
       TransactionRequest request, Decision decision, ShardStore store, long logTimeMillis) {
     Requester requester = request.requester();
@@ -42,7 +43,7 @@ public final class DecisionResponder {
     if (request instanceof TransactionRequest.Query
         && requester instanceof Requester.Client
         && decision.logIndex() == Decision.UNKNOWN_INDEX
-        && store.getPendingQueryCount() < MAX_PENDING_INDEX_QUERIES) {
+        && store.admitsQuery()) {
       store.runQuery(
           schema -> schema.getLogIndex(id),
           logIndex -> requester.sendDecision(id, decision.withLogIndex(logIndex), logTimeMillis));

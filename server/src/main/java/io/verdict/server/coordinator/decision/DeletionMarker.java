@@ -24,27 +24,21 @@ public final class DeletionMarker {
   private final ShardState state;
   private final LeaderLog log;
   private final LoopContext context;
-  private final int maxPendingRequests;
 
   /** The metadata version in which no marked partition exists. */
   private long checkedVersion = NO_VERSION;
 
   private @Nullable FindAbandonedDeletions pendingQuery;
 
-  public DeletionMarker(
-      ShardState state, LeaderLog log, LoopContext context, int maxPendingRequests) {
+  public DeletionMarker(ShardState state, LeaderLog log, LoopContext context) {
     this.state = state;
     this.log = log;
     this.context = context;
-    this.maxPendingRequests = maxPendingRequests;
   }
 
   /** Works on a full disk too, like an abort, since a deletion may be what frees it. */
   public void markPartitions(int[] groupIds, Consumer<ErrorCode> callback) {
-    ErrorCode error =
-        log.getWaitingTaskCount() < maxPendingRequests
-            ? log.getResolutionError()
-            : ErrorCode.OVERLOADED;
+    ErrorCode error = log.getQueryError();
     if (error != ErrorCode.NONE) {
       callback.accept(error);
       return;

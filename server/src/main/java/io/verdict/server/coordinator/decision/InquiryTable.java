@@ -3,6 +3,7 @@ package io.verdict.server.coordinator.decision;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.coordinator.store.RequestBudgets;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -20,7 +21,7 @@ final class InquiryTable {
   /** Several inquiry intervals, at four ticks per second. */
   private static final int MAX_HOLD_TICKS = 12;
 
-  private final int capacity;
+  private final RequestBudgets budgets;
   private final SetMultimap<TransactionId, Requester.Partition> inquirers =
       MultimapBuilder.hashKeys().linkedHashSetValues().build();
 
@@ -31,8 +32,8 @@ final class InquiryTable {
 
   private record HeldCommit(TransactionRequest.Commit request, long expirationTick) {}
 
-  InquiryTable(int capacity) {
-    this.capacity = capacity;
+  InquiryTable(RequestBudgets budgets) {
+    this.budgets = budgets;
   }
 
   boolean containsTransaction(TransactionId id) {
@@ -45,22 +46,42 @@ final class InquiryTable {
 
   /** Returns the commit that was held for this inquiry, or null. */
   TransactionRequest.@Nullable Commit addInquirer(TransactionId id, Requester.Partition partition) {
-    if (inquirers.size() >= capacity) {
+    if (budgets.inquirers().isExhausted()) {
+      releaseInquirers(inquirers.size());
       inquirers.clear(); // They ask again.
     }
-    inquirers.put(id, partition);
+    if (inquirers.put(id, partition)) {
+      budgets.inquirers().reserveBytes(RequestBudgets.QUERY_BYTES);
+    }
+    return removeCommit(id);
+  }
+
+  private TransactionRequest.@Nullable Commit removeCommit(TransactionId id) {
     HeldCommit held = heldCommits.remove(id);
-    return held == null ? null : held.request();
+    if (held == null) {
+      return null;
+    }
+    budgets.commits().releaseBytes(RequestBudgets.DECISION_BYTES);
+    return held.request();
+  }
+
+  private void releaseInquirers(int inquirerCount) {
+    budgets.inquirers().releaseBytes((long) RequestBudgets.QUERY_BYTES * inquirerCount);
   }
 
   Set<Requester.Partition> removeInquirers(TransactionId id) {
-    return inquirers.isEmpty() ? Set.of() : inquirers.removeAll(id);
+    if (inquirers.isEmpty()) {
+      return Set.of();
+    }
+    Set<Requester.Partition> removed = inquirers.removeAll(id);
+    releaseInquirers(removed.size());
+    return removed;
   }
 
   /** Returns false if the table is full. A resend keeps the first copy's expiration. */
   boolean holdCommit(TransactionRequest.Commit request) {
     HeldCommit previous = heldCommits.get(request.id());
-    if (previous == null && heldCommits.size() >= capacity) {
+    if (previous == null && !budgets.commits().tryReserveBytes(RequestBudgets.DECISION_BYTES)) {
       return false;
     }
     long expirationTick = previous == null ? tickCount + MAX_HOLD_TICKS : previous.expirationTick();
@@ -76,7 +97,7 @@ final class InquiryTable {
       if (oldest.expirationTick() > tickCount) {
         return;
       }
-      heldCommits.remove(oldest.request().id());
+      removeCommit(oldest.request().id());
       onExpired.accept(oldest.request());
     }
   }

@@ -37,7 +37,6 @@ public final class ProducerDirectory {
   private final ShardStore store;
   private final LeaderLog log;
   private final TransactionManager transactions;
-  private final int maxPendingQueries;
   private int pendingCount;
 
   /**
@@ -56,16 +55,11 @@ public final class ProducerDirectory {
   }
 
   public ProducerDirectory(
-      ShardState state,
-      ShardStore store,
-      LeaderLog log,
-      TransactionManager transactions,
-      int maxPendingQueries) {
+      ShardState state, ShardStore store, LeaderLog log, TransactionManager transactions) {
     this.state = state;
     this.store = store;
     this.log = log;
     this.transactions = transactions;
-    this.maxPendingQueries = maxPendingQueries;
   }
 
   public void describeProducers(Connection connection, DescribeProducers message) {
@@ -158,7 +152,7 @@ public final class ProducerDirectory {
     ProducerEpoch epoch = state.getOpenEpoch(id.producerId(), id.epoch());
     if (epoch != null) {
       connection.send(new TransactionOwner(requestId, ErrorCode.NONE, epoch.getPrincipal()));
-    } else if (store.getPendingQueryCount() + log.getWaitingTaskCount() >= maxPendingQueries) {
+    } else if (!store.admitsQuery()) {
       connection.send(new TransactionOwner(requestId, ErrorCode.OVERLOADED, ""));
     } else {
       store.runQuery(

@@ -17,6 +17,7 @@ import io.verdict.server.coordinator.state.ShardState;
 import io.verdict.server.coordinator.store.ShardStore;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.LoopMetrics;
+import io.verdict.server.runtime.MemoryBudget;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -32,9 +33,6 @@ public final class TransactionDecider {
   /** An epoch with more scattered undecided sequences is closed, which frees its pages. */
   public static final int MAX_PARTIAL_PAGES_PER_EPOCH = 1_024;
 
-  /** Further requesters get the decision when they resend their request. */
-  private static final int MAX_LATER_REQUESTERS = 10_000;
-
   private final ShardState state;
   private final ShardStore store;
   private final LeaderLog log;
@@ -42,18 +40,18 @@ public final class TransactionDecider {
   private final CommitQueue commitQueue;
   private final InquiryTable inquiries;
   private final DecisionResponder responder;
-  private final int maxPendingAborts;
   private final Clock clock;
   private final ClusterMetadata metadata;
   private final LoopMetrics metrics;
   private final Map<TransactionId, PendingDecision> pendingDecisions = new HashMap<>();
 
   /** A transaction whose key is being read or whose record is uncommitted. */
-  private static final class PendingDecision {
+  private final class PendingDecision {
     final TransactionRequest request;
     final long startNanos;
     int[] participantGroupIds;
     @Nullable Set<Requester> laterRequesters;
+    long laterRequestBytes;
 
     PendingDecision(TransactionRequest request, long startNanos) {
       this.startNanos = startNanos;
@@ -62,16 +60,24 @@ public final class TransactionDecider {
     }
 
     void addRequest(TransactionRequest later) {
+      // Without memory, the requester gets the decision when it resends its request.
+      if (log.budgets.queries().isExhausted()) {
+        return;
+      }
+      boolean isRetained = false;
       if (participantGroupIds.length == 0) {
         participantGroupIds = later.participantGroupIds();
+        isRetained = participantGroupIds.length > 0;
       }
       if (!later.requester().equals(request.requester())) {
         if (laterRequesters == null) {
           laterRequesters = new LinkedHashSet<>();
         }
-        if (laterRequesters.size() < MAX_LATER_REQUESTERS) {
-          laterRequesters.add(later.requester());
-        }
+        isRetained |= laterRequesters.add(later.requester());
+      }
+      if (isRetained) {
+        laterRequestBytes += later.getSizeBytes();
+        log.budgets.queries().reserveBytes(later.getSizeBytes());
       }
     }
   }
@@ -84,7 +90,6 @@ public final class TransactionDecider {
       CommitQueue commitQueue,
       InquiryTable inquiries,
       DecisionResponder responder,
-      int maxPendingAborts,
       LoopContext context) {
     this.state = state;
     this.store = store;
@@ -93,7 +98,6 @@ public final class TransactionDecider {
     this.commitQueue = commitQueue;
     this.inquiries = inquiries;
     this.responder = responder;
-    this.maxPendingAborts = maxPendingAborts;
     clock = context.loop();
     metadata = context.cluster().getMetadata();
     metrics = context.metrics();
@@ -148,13 +152,19 @@ public final class TransactionDecider {
 
   private ErrorCode getAbortError() {
     ErrorCode error = log.getResolutionError();
-    return error == ErrorCode.NONE
-            && pendingDecisions.size() - commitQueue.getStartedCount() >= maxPendingAborts
+    return error == ErrorCode.NONE && log.budgets.aborts().isExhausted()
         ? ErrorCode.OVERLOADED
         : error;
   }
 
+  private MemoryBudget getBudget(TransactionRequest request) {
+    return request instanceof TransactionRequest.Commit
+        ? log.budgets.commits()
+        : log.budgets.aborts();
+  }
+
   private void startDecision(TransactionRequest request) {
+    getBudget(request).reserveBytes(request.getSizeBytes());
     PendingDecision pending = new PendingDecision(request, clock.getMonotonicNanos());
     pendingDecisions.put(request.id(), pending);
     prepareDecision(pending);
@@ -252,6 +262,10 @@ public final class TransactionDecider {
     TransactionId id = pending.request.id();
     Tracer.recordStage(Stage.DECIDED, id);
     pendingDecisions.remove(id);
+    getBudget(pending.request).releaseBytes(pending.request.getSizeBytes());
+    if (pending.laterRequestBytes > 0) {
+      log.budgets.queries().releaseBytes(pending.laterRequestBytes);
+    }
     if (pending.request instanceof TransactionRequest.Commit) {
       commitQueue.onCommitDecided();
     }

@@ -14,6 +14,7 @@ import io.verdict.server.coordinator.key.KeyManager;
 import io.verdict.server.coordinator.state.LeaderLog;
 import io.verdict.server.coordinator.state.ShardState;
 import io.verdict.server.coordinator.state.TransactionRegistry;
+import io.verdict.server.coordinator.store.RequestBudgets;
 import io.verdict.server.coordinator.store.ShardStore;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.security.Authorizer;
@@ -30,7 +31,6 @@ public final class TransactionManager {
   private final ShardStore store;
   private final LeaderLog log;
   private final DecisionResponder responder;
-  private final int maxPendingRequests;
   private final Authorizer authorizer;
   private final ClusterMetadata metadata;
   private final CommitQueue commitQueue;
@@ -52,23 +52,13 @@ public final class TransactionManager {
     this.store = store;
     this.log = log;
     this.responder = responder;
-    this.maxPendingRequests = maxPendingRequests;
     authorizer = context.authorizer();
     metadata = context.cluster().getMetadata();
     commitQueue =
         new CommitQueue(context.loop(), log, responder, maxPendingRequests, this::handleRequest);
-    inquiries = new InquiryTable(maxPendingRequests);
+    inquiries = new InquiryTable(log.budgets);
     decider =
-        new TransactionDecider(
-            state,
-            store,
-            log,
-            keys,
-            commitQueue,
-            inquiries,
-            responder,
-            maxPendingRequests,
-            context);
+        new TransactionDecider(state, store, log, keys, commitQueue, inquiries, responder, context);
   }
 
   /** Returns whether the log, a request or an inquiry shows an undecided transaction. */
@@ -201,7 +191,8 @@ public final class TransactionManager {
 
   private void appendRegistration(
       TransactionRequest request, TransactionRegistration registration) {
-    ErrorCode error = state.getRegistry().getCapacityError(request.id());
+    ErrorCode error =
+        state.getRegistry().getCapacityError(request.id(), store.memory.maxRegistrationBytes());
     if (error == ErrorCode.NONE) {
       appendAndRepeat(request, new StateRecord.RegisterTransaction(registration));
     } else {
@@ -211,10 +202,7 @@ public final class TransactionManager {
 
   /** Handles {@code request} again once {@code record} is applied. */
   private void appendAndRepeat(TransactionRequest request, StateRecord record) {
-    ErrorCode error =
-        log.getWaitingTaskCount() < maxPendingRequests
-            ? log.getAdmissionError()
-            : ErrorCode.OVERLOADED;
+    ErrorCode error = store.admitsQuery() ? log.getAdmissionError() : ErrorCode.OVERLOADED;
     // An abort may need this record, which like the abort is logged once per transaction.
     boolean usesReserve =
         error == ErrorCode.DISK_FULL
@@ -226,7 +214,22 @@ public final class TransactionManager {
     }
     log.appendRecord(record);
     // The record's commit confirms the leadership.
-    log.runAfterCommit(() -> handleRequest(request, true));
+    log.runAfterCommit(retainRequest(request));
+  }
+
+  /** Counts {@code request} as a query, and returns a task that handles it again as confirmed. */
+  private Runnable retainRequest(TransactionRequest request) {
+    int extraBytes = getExtraBytes(request);
+    log.budgets.queries().reserveBytes(extraBytes);
+    return () -> {
+      log.budgets.queries().releaseBytes(extraBytes);
+      handleRequest(request, true);
+    };
+  }
+
+  /** The log and the store count only the size of a usual request. */
+  private static int getExtraBytes(TransactionRequest request) {
+    return request.getSizeBytes() - RequestBudgets.DECISION_BYTES;
   }
 
   private void readDecision(TransactionRequest request, boolean epochOpen, boolean confirmed) {
@@ -252,19 +255,26 @@ public final class TransactionManager {
 
   private <T> void runQuery(
       TransactionRequest request, ShardStore.Query<T> query, Consumer<T> callback) {
-    if (store.getPendingQueryCount() >= maxPendingRequests) {
+    if (!store.admitsQuery()) {
       responder.sendUndecided(request, ErrorCode.OVERLOADED);
-    } else if (!(request instanceof TransactionRequest.Commit commit)) {
-      store.runQuery(query, callback);
-    } else if (commitQueue.admitRequest(commit)) {
-      commitQueue.onReadStarted();
-      store.runQuery(
-          query,
-          value -> {
-            commitQueue.onReadCompleted();
-            callback.accept(value);
-          });
+      return;
     }
+    if (request instanceof TransactionRequest.Commit commit) {
+      if (!commitQueue.admitRequest(commit)) {
+        return;
+      }
+      commitQueue.onReadStarted();
+    }
+    log.budgets.queries().reserveBytes(getExtraBytes(request));
+    store.runQuery(
+        query,
+        value -> {
+          log.budgets.queries().releaseBytes(getExtraBytes(request));
+          if (request instanceof TransactionRequest.Commit) {
+            commitQueue.onReadCompleted();
+          }
+          callback.accept(value);
+        });
   }
 
   private static Optional<ClosedDecision> readClosedDecision(StoreSchema schema, TransactionId id)
@@ -296,12 +306,10 @@ public final class TransactionManager {
           request.id(), new Decision.Abort(AbortReason.FENCED, Decision.UNKNOWN_INDEX), 0);
     } else if (confirmed) {
       responder.sendUndecided(request, absence);
-    } else if (log.getResolutionError() != ErrorCode.NONE) {
-      responder.sendUndecided(request, log.getResolutionError());
-    } else if (log.getWaitingTaskCount() >= maxPendingRequests) {
-      responder.sendUndecided(request, ErrorCode.OVERLOADED);
+    } else if (log.getQueryError() != ErrorCode.NONE) {
+      responder.sendUndecided(request, log.getQueryError());
     } else {
-      log.confirmLeadership(() -> handleRequest(request, true));
+      log.confirmLeadership(retainRequest(request));
     }
   }
 }

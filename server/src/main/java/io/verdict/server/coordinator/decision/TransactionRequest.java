@@ -21,6 +21,7 @@ import io.verdict.protocol.transaction.KeyAge;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.coordinator.store.RequestBudgets;
 import io.verdict.server.security.Authorizer;
 import org.jspecify.annotations.Nullable;
 
@@ -206,6 +207,17 @@ public sealed interface TransactionRequest {
   static TransactionRequest fromMessage(Connection connection, RegisterTransaction message) {
     return new Register(
         new Requester.Registrant(connection, message.requestId()), message.registration());
+  }
+
+  /** Returns the heap that this request takes until it is answered. */
+  default int getSizeBytes() {
+    int keyLength =
+        this instanceof Commit commit && commit.idempotencyKey() != null
+            ? commit.idempotencyKey().length()
+            : 0;
+    // A key is in the request and in its log entry.
+    return RequestBudgets.computeDecisionBytes(
+        Integer.BYTES * participantGroupIds().length + 2 * keyLength);
   }
 
   /** Returns why this request is invalid in any state, or NONE. */

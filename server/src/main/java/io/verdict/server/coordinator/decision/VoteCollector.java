@@ -1,5 +1,8 @@
 package io.verdict.server.coordinator.decision;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.message.GatewayMessage.ClientResponse;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
@@ -15,7 +18,10 @@ import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.gateway.Gateway;
 import io.verdict.server.gateway.RemoteClient;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MemoryBudget;
+import io.verdict.server.runtime.MemoryUse;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -26,17 +32,20 @@ public final class VoteCollector {
   /** Each gateway has its own tally, because the producer may no longer hear an earlier one. */
   private record TallyKey(TransactionId transactionId, long clientId) {}
 
+  /** A tally with its first vote and its map entry, without its arrays. */
+  private static final int TALLY_OVERHEAD_BYTES = 384;
+
   private final LoopContext context;
   private final BrokerLinks brokers;
-  private final int maxTallyCount;
+  private final MemoryBudget budget;
 
   /** Oldest first. */
   private final Map<TallyKey, Tally> tallies = new LinkedHashMap<>();
 
-  public VoteCollector(LoopContext context, BrokerLinks brokers, int maxTallyCount) {
+  public VoteCollector(LoopContext context, BrokerLinks brokers) {
     this.context = context;
     this.brokers = brokers;
-    this.maxTallyCount = maxTallyCount;
+    this.budget = context.getBudget(MemoryUse.VOTE_TALLIES);
   }
 
   public void registerHandlers() {
@@ -50,23 +59,29 @@ public final class VoteCollector {
     TallyKey key = new TallyKey(vote.transactionId(), vote.returnAddress().clientId());
     Tally tally = tallies.get(key);
     if (tally == null) {
-      if (tallies.size() >= maxTallyCount) {
-        tallies.remove(tallies.keySet().iterator().next());
+      // The producer of an evicted tally resends its writes.
+      while (budget.isExhausted() && !tallies.isEmpty()) {
+        removeTally(tallies.keySet().iterator().next());
       }
       tally = new Tally(vote);
       tallies.put(key, tally);
     }
     tally.addVote(vote);
     if (tally.isComplete()) {
-      tallies.remove(key);
+      removeTally(key);
       if (RemoteClient.decodeRequest(tally.commitRequest) instanceof CoordinatorMessage request) {
         context.dispatcher().onMessage(tally, request);
       }
     }
   }
 
+  private void removeTally(TallyKey key) {
+    budget.releaseBytes(requireNonNull(tallies.remove(key)).reservedBytes);
+  }
+
   private void expireTallies() {
-    tallies.values().removeIf(tally -> tally.isIdle);
+    List.copyOf(Maps.filterValues(tallies, tally -> tally.isIdle).keySet())
+        .forEach(this::removeTally);
     tallies.values().forEach(tally -> tally.isIdle = true);
   }
 
@@ -81,6 +96,7 @@ public final class VoteCollector {
     private long votedParts;
 
     private boolean isIdle;
+    private int reservedBytes;
 
     Tally(WriteVote firstVote) {
       this.firstVote = firstVote;
@@ -98,6 +114,11 @@ public final class VoteCollector {
         if (part.index() == 0) {
           commitRequest = part.commitRequest();
         }
+      }
+      int sizeBytes = TALLY_OVERHEAD_BYTES + Long.BYTES * baseOffsets.length + commitRequest.length;
+      if (sizeBytes > reservedBytes) {
+        budget.reserveBytes(sizeBytes - reservedBytes);
+        reservedBytes = sizeBytes;
       }
     }
 

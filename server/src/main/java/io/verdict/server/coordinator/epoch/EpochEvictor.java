@@ -42,7 +42,6 @@ import org.jspecify.annotations.Nullable;
 public final class EpochEvictor {
   private static final long SCAN_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final int MAX_CANDIDATES_PER_SCAN = 10_000;
-  private static final long MAX_OUTCOME_HEAP_BYTES = 128L << 20;
 
   /** A refresh is logged only after this fraction of the idle timeout. */
   private static final int RENEWALS_PER_TIMEOUT = 4;
@@ -69,6 +68,7 @@ public final class EpochEvictor {
   private final Map<Long, TransactionId> inquiredTransactions = new HashMap<>();
   private final Map<Long, Long> refreshMillisByProducerId = new HashMap<>();
   private final int maxOpenProducers;
+  private final long maxOutcomeBytes;
   private final long termStartNanos;
   private long lastBelowLimitNanos;
   private long reducedIdleTimeoutMillis = Long.MAX_VALUE;
@@ -93,7 +93,8 @@ public final class EpochEvictor {
     this.log = log;
     this.cluster = cluster;
     this.loop = loop;
-    this.maxOpenProducers = config.maxOpenProducers();
+    this.maxOpenProducers = store.memory.maxOpenProducers();
+    this.maxOutcomeBytes = store.memory.maxOutcomeBytes();
     this.termStartNanos = loop.getActiveNanos();
     this.lastBelowLimitNanos = termStartNanos;
     this.idleTimeoutMillis = config.producerIdleTimeout().toMillis();
@@ -227,12 +228,12 @@ public final class EpochEvictor {
     for (ProducerEpoch epoch : state.getOpenEpochs()) {
       heapBytes += epoch.estimateOutcomeHeapBytes();
     }
-    if (heapBytes <= MAX_OUTCOME_HEAP_BYTES) {
+    if (heapBytes <= maxOutcomeBytes) {
       return;
     }
     List<ProducerEpoch> epochs = new ArrayList<>(state.getOpenEpochs());
     epochs.sort(Comparator.comparingLong(ProducerEpoch::estimateOutcomeHeapBytes).reversed());
-    for (int index = 0; heapBytes > MAX_OUTCOME_HEAP_BYTES; index++) {
+    for (int index = 0; heapBytes > maxOutcomeBytes; index++) {
       heapBytes -= epochs.get(index).estimateOutcomeHeapBytes();
       log.closeEpoch(epochs.get(index));
     }

@@ -9,7 +9,6 @@ import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.transaction.KafkaIdLayout;
-import io.verdict.server.coordinator.CoordinatorConfig;
 import io.verdict.server.coordinator.format.ProducerEpoch;
 import io.verdict.server.coordinator.format.StateRecord;
 import io.verdict.server.coordinator.format.StoreSchema;
@@ -39,7 +38,6 @@ public final class ProducerManager {
   private final EpochPropagator propagator;
   private final EpochEvictor evictor;
   private final EpochAllocator allocator;
-  private final CoordinatorConfig config;
 
   /** The first request of each queue is between its read and its commit; the others wait. */
   private final Map<OpenTarget, ArrayDeque<OpenRequest>> openQueues = new HashMap<>();
@@ -98,14 +96,13 @@ public final class ProducerManager {
       LeaderLog log,
       EpochPropagator propagator,
       EpochEvictor evictor,
-      EpochAllocator allocator,
-      CoordinatorConfig config) {
+      EpochAllocator allocator) {
     this.state = state;
     this.store = store;
     this.log = log;
     this.propagator = propagator;
     this.evictor = evictor;
-    this.config = config;
+
     this.allocator = allocator;
   }
 
@@ -294,12 +291,7 @@ public final class ProducerManager {
   }
 
   public void checkProducer(Connection connection, CheckProducer message) {
-    ErrorCode error = log.getResolutionError();
-    if (error == ErrorCode.NONE
-        && log.getWaitingTaskCount() + store.getPendingQueryCount()
-            >= config.maxPendingRequests()) {
-      error = ErrorCode.OVERLOADED;
-    }
+    ErrorCode error = log.getQueryError();
     if (error != ErrorCode.NONE) {
       connection.send(createRefusal(message, error));
     } else {

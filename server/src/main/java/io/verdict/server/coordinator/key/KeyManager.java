@@ -19,6 +19,7 @@ import io.verdict.server.coordinator.format.StateRecord;
 import io.verdict.server.coordinator.format.WithheldOutcomes;
 import io.verdict.server.coordinator.state.LeaderLog;
 import io.verdict.server.coordinator.state.ShardState;
+import io.verdict.server.coordinator.store.RequestBudgets;
 import io.verdict.server.coordinator.store.ShardStore;
 import java.util.HashMap;
 import java.util.Map;
@@ -41,7 +42,6 @@ public final class KeyManager {
   private final CoordinatorConfig config;
   private final KeyAbsenceValidator horizon;
   private final Map<String, RecentKey> recentKeys = new HashMap<>();
-  private int pendingRequestCount;
 
   /** An appended key. Its record has the log index once it is committed. */
   private static final class RecentKey {
@@ -109,7 +109,7 @@ public final class KeyManager {
   }
 
   public void reportCoverage(Connection connection, GetKeyCoverage request) {
-    ErrorCode error = getAdmissionError();
+    ErrorCode error = log.getQueryError();
     if (error != ErrorCode.NONE) {
       connection.send(KeyCoverageReport.createRefusal(request, error));
       return;
@@ -124,27 +124,20 @@ public final class KeyManager {
                     state.getLossHistory().getLostIntervals())));
   }
 
-  private ErrorCode getAdmissionError() {
-    ErrorCode error = log.getResolutionError();
-    boolean isOverloaded =
-        pendingRequestCount + log.getWaitingTaskCount() >= config.maxPendingRequests();
-    return error == ErrorCode.NONE && isOverloaded ? ErrorCode.OVERLOADED : error;
-  }
-
   private void runRequest(
       Connection connection, long requestId, String key, Consumer<@Nullable KeyRecord> onRead) {
-    ErrorCode error = getAdmissionError();
+    ErrorCode error = log.getQueryError();
     if (error != ErrorCode.NONE) {
       connection.send(createRefusal(requestId, error));
       return;
     }
     log.confirmLeadership(
         () -> {
-          pendingRequestCount++;
+          log.budgets.queries().reserveBytes(RequestBudgets.QUERY_BYTES);
           readKey(
               key,
               record -> {
-                pendingRequestCount--;
+                log.budgets.queries().releaseBytes(RequestBudgets.QUERY_BYTES);
                 onRead.accept(record);
               });
         });

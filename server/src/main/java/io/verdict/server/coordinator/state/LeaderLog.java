@@ -13,6 +13,7 @@ import io.verdict.server.coordinator.CoordinatorConfig;
 import io.verdict.server.coordinator.format.ProducerEpoch;
 import io.verdict.server.coordinator.format.StateLogEntry;
 import io.verdict.server.coordinator.format.StateRecord;
+import io.verdict.server.coordinator.store.RequestBudgets;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.runtime.LoopContext;
 import java.util.ArrayDeque;
@@ -35,6 +36,8 @@ public final class LeaderLog {
   /** A lost interval is reported to start at most about this much too early. */
   private static final long WALL_CLOCK_INTERVAL_MILLIS = 10_000;
 
+  public final RequestBudgets budgets;
+
   private final Replica replica;
   private final ClusterMetadata metadata;
   private final DataLossHistory lossHistory;
@@ -49,7 +52,6 @@ public final class LeaderLog {
   private List<Runnable> unconfirmedTasks = new ArrayList<>();
   private long lastEntryLogTimeMillis;
   private long nextWallClockLogTimeMillis;
-  private int waitingTaskCount;
   private boolean flushScheduled;
 
   /**
@@ -67,8 +69,13 @@ public final class LeaderLog {
   }
 
   public LeaderLog(
-      Replica replica, LoopContext context, CoordinatorConfig config, ShardState state) {
+      Replica replica,
+      LoopContext context,
+      CoordinatorConfig config,
+      ShardState state,
+      RequestBudgets shardBudgets) {
     long logTimeMillis = state.getLogTimeMillis();
+    this.budgets = shardBudgets.createChildren();
     this.replica = replica;
     this.loop = context.loop();
     this.metadata = context.cluster().getMetadata();
@@ -90,6 +97,7 @@ public final class LeaderLog {
 
   public void endTerm() {
     active = false;
+    budgets.close();
   }
 
   /** Returns why new work must be refused, or NONE. */
@@ -106,9 +114,14 @@ public final class LeaderLog {
     return replica.hasQuorum() ? ErrorCode.NONE : ErrorCode.NO_QUORUM;
   }
 
-  /** Returns the number of tasks in {@link #runAfterCommit} and {@link #confirmLeadership}. */
-  public int getWaitingTaskCount() {
-    return waitingTaskCount;
+  /**
+   * As {@link #getResolutionError}, for a request that would wait for this log or for the store.
+   */
+  public ErrorCode getQueryError() {
+    ErrorCode error = getResolutionError();
+    return error == ErrorCode.NONE && budgets.queries().isExhausted()
+        ? ErrorCode.OVERLOADED
+        : error;
   }
 
   public void appendRecord(StateRecord record) {
@@ -153,10 +166,10 @@ public final class LeaderLog {
       task.run();
       return;
     }
-    waitingTaskCount++;
+    budgets.queries().reserveBytes(RequestBudgets.QUERY_BYTES);
     lastBatch.callbacks.add(
         index -> {
-          waitingTaskCount--;
+          budgets.queries().releaseBytes(RequestBudgets.QUERY_BYTES);
           task.run();
         });
   }
@@ -164,7 +177,7 @@ public final class LeaderLog {
   /** Runs {@code task} once the state is known to include all that was committed before now. */
   public void confirmLeadership(Runnable task) {
     unconfirmedTasks.add(task);
-    waitingTaskCount++;
+    budgets.queries().reserveBytes(RequestBudgets.QUERY_BYTES);
     scheduleFlush();
   }
 
@@ -213,7 +226,7 @@ public final class LeaderLog {
       replica.confirmLeadership(
           confirmed -> {
             if (confirmed && active) {
-              waitingTaskCount -= tasks.size();
+              budgets.queries().releaseBytes((long) RequestBudgets.QUERY_BYTES * tasks.size());
               tasks.forEach(Runnable::run);
             } else {
               // Contact with the majority may return within this term; the next tick tries again.

@@ -29,15 +29,15 @@ public final class TransactionRegistry {
   /** A Kafka client has one undecided transaction at a time. */
   private static final int MAX_TRANSACTIONS_PER_EPOCH = 64;
 
-  /** Bounds the transactions plus their partitions. */
-  private static final int MAX_ITEM_COUNT = 1 << 20;
+  /** A registration with its id and its part of a snapshot, without its partitions. */
+  private static final int REGISTRATION_BYTES = 128;
 
   /** Has a key for each tracked epoch. */
   private final Long2ObjectHashMap<List<TransactionRegistration>> registrationsByProducerId =
       new Long2ObjectHashMap<>();
 
   private final Set<TransactionId> incompleteIds = new LinkedHashSet<>();
-  private int itemCount;
+  private long heapBytes;
 
   /** The stored form. */
   record Image(
@@ -100,11 +100,11 @@ public final class TransactionRegistry {
   }
 
   /** Returns why no further registration of {@code id} may be logged, or NONE. */
-  public ErrorCode getCapacityError(TransactionId id) {
+  public ErrorCode getCapacityError(TransactionId id, long maxHeapBytes) {
     if (getRegistrations(id.producerId()).size() >= MAX_TRANSACTIONS_PER_EPOCH) {
       return ErrorCode.LIMIT_EXCEEDED;
     }
-    return itemCount < MAX_ITEM_COUNT ? ErrorCode.NONE : ErrorCode.OVERLOADED;
+    return heapBytes < maxHeapBytes ? ErrorCode.NONE : ErrorCode.OVERLOADED;
   }
 
   public boolean isIncomplete(TransactionId id) {
@@ -154,7 +154,7 @@ public final class TransactionRegistry {
             known.hasBegun() || added.hasBegun());
     removeRegistration(id);
     getRegistrations(id.producerId()).add(merged);
-    itemCount += countItems(merged);
+    heapBytes += estimateHeapBytes(merged);
   }
 
   void removeTransaction(TransactionId id) {
@@ -167,7 +167,7 @@ public final class TransactionRegistry {
     if (removed != null) {
       getRegistrations(id.producerId()).remove(removed);
 
-      itemCount -= countItems(removed);
+      heapBytes -= estimateHeapBytes(removed);
     }
   }
 
@@ -180,7 +180,7 @@ public final class TransactionRegistry {
         List.copyOf(incompleteIds));
   }
 
-  private static int countItems(TransactionRegistration registration) {
-    return 1 + registration.groupIds().length;
+  private static int estimateHeapBytes(TransactionRegistration registration) {
+    return REGISTRATION_BYTES + 2 * Integer.BYTES * registration.groupIds().length;
   }
 }

@@ -32,9 +32,6 @@ public final class ShardStore implements StateMachine.ExternalState {
   /** Behind this many batches, reads collect in one, whose keys the store can read in parallel. */
   private static final int MAX_QUEUED_BATCH_COUNT = 2;
 
-  /** About 40 MB of heap. */
-  private static final int MAX_PENDING_WRITES = 250_000;
-
   /** About 11 MB of heap. Twice as many are buffered only if the disk is full or too slow. */
   static final int FLUSH_ENTRY_COUNT = 250_000;
 
@@ -43,6 +40,8 @@ public final class ShardStore implements StateMachine.ExternalState {
 
   /** A follower reads nothing, so it would otherwise find a crash's damage only once it leads. */
   private static final long STARTUP_VERIFICATION_BYTES = 64L << 20;
+
+  public final ShardMemory memory;
 
   private final int shard;
   private final EventLoop loop;
@@ -66,7 +65,6 @@ public final class ShardStore implements StateMachine.ExternalState {
   private volatile long storedBytes;
   private volatile int measuredTableCount;
 
-  private int pendingQueryCount;
   private long appliedIndex;
   private volatile boolean isCopyExpiryQueued;
   private long logTimeMillis;
@@ -106,7 +104,9 @@ public final class ShardStore implements StateMachine.ExternalState {
       EventLoop loop,
       Worker.Factory workers,
       KeyValueStore.Factory stores,
-      CoordinatorConfig config) {
+      CoordinatorConfig config,
+      ShardMemory memory) {
+    this.memory = memory;
     this.shard = shard;
     this.loop = loop;
     this.worker = workers.createWorker("shard-" + shard + "-store");
@@ -231,7 +231,7 @@ public final class ShardStore implements StateMachine.ExternalState {
           T value = query.readValue(schema);
           return () -> callback.accept(value);
         });
-    pendingQueryCount++;
+    memory.requests().queries().reserveBytes(RequestBudgets.QUERY_BYTES);
     scheduleSubmit();
   }
 
@@ -248,13 +248,15 @@ public final class ShardStore implements StateMachine.ExternalState {
     return storedBytes;
   }
 
-  public int getPendingQueryCount() {
-    return pendingQueryCount;
+  /** Returns whether a request may wait for this store or for the log. */
+  public boolean admitsQuery() {
+    return !memory.requests().queries().isExhausted();
   }
 
   @Override
   public boolean isBacklogged() {
-    return pendingWriteCount >= MAX_PENDING_WRITES || bufferedEntryCount >= 2 * FLUSH_ENTRY_COUNT;
+    return pendingWriteCount >= memory.maxPendingWrites()
+        || bufferedEntryCount >= 2 * FLUSH_ENTRY_COUNT;
   }
 
   @Override
@@ -337,7 +339,10 @@ public final class ShardStore implements StateMachine.ExternalState {
   private void completeBatch(
       Batch submitted, @Nullable KeyRecord[] keyRecords, List<Runnable> queryCallbacks) {
     pendingWriteCount -= submitted.writes.size();
-    pendingQueryCount -= submitted.queries.size();
+    memory
+        .requests()
+        .queries()
+        .releaseBytes((long) RequestBudgets.QUERY_BYTES * submitted.queries.size());
     for (int index = 0; index < keyRecords.length; index++) {
       submitted.keyCallbacks.get(index).accept(keyRecords[index]);
     }

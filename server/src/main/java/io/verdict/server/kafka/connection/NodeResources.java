@@ -1,7 +1,9 @@
 package io.verdict.server.kafka.connection;
 
 import io.verdict.protocol.transaction.Limits;
-import io.verdict.server.kafka.common.MemoryBudget;
+import io.verdict.server.runtime.MemoryBudget;
+import io.verdict.server.runtime.MemoryUse;
+import io.verdict.server.runtime.NodeMemory;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -20,11 +22,10 @@ public final class NodeResources {
   private volatile boolean isEndTxnRetryRequired = true;
   private volatile int maxTransactionTimeoutMillis = Limits.MAX_TRANSACTION_TIMEOUT_MILLIS;
 
-  /** Takes the limit on buffered requests, and separately on buffered responses. */
-  public NodeResources(int loopCount, long bufferBytes) {
+  public NodeResources(int loopCount, NodeMemory memory) {
     loops = new AtomicReferenceArray<>(loopCount);
-    requestBudget = new MemoryBudget(bufferBytes, null);
-    responseBudget = new MemoryBudget(bufferBytes, null);
+    requestBudget = memory.getBudget(MemoryUse.KAFKA_REQUESTS);
+    responseBudget = memory.getBudget(MemoryUse.KAFKA_RESPONSES);
   }
 
   public void addLoop(KafkaLoop loop) {

@@ -2,7 +2,6 @@ package io.verdict.server.kafka.fetch;
 
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.security.Operation;
-import io.verdict.server.kafka.common.MemoryBudget;
 import io.verdict.server.kafka.connection.ConnectionAttachment;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
@@ -10,6 +9,7 @@ import io.verdict.server.kafka.connection.PartitionKey;
 import io.verdict.server.kafka.connection.RequestReader;
 import io.verdict.server.kafka.fetch.PartitionWatch.Update;
 import io.verdict.server.kafka.proxy.ProxySelector;
+import io.verdict.server.runtime.MemoryBudget;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,6 +1,6 @@
 package io.verdict.server.kafka.fetch;
 
-import io.verdict.server.kafka.common.MemoryBudget;
+import io.verdict.server.runtime.MemoryBudget;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.BiConsumer;

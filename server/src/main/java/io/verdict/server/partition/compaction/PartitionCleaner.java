@@ -63,13 +63,15 @@ public final class PartitionCleaner {
    * last stable offset. Reports NONE once that is durable.
    */
   public void deleteRecords(long endOffset, Consumer<ErrorCode> callback) {
-    if (pendingEntries.size() >= context.config().maxPendingWrites()) {
-      callback.accept(ErrorCode.OVERLOADED);
-      return;
-    }
-    // With the markers first, no later leader has a last stable offset below its log start offset.
-    leader.flushMarkers();
-    appendEntry(index -> new ControlEntry.DeleteRecords(endOffset, getTimeMillis()), callback);
+    partition.requestBudget.admitRequest(
+        callback,
+        admitted -> {
+          // With the markers first, no later leader has a last stable offset below its log start
+          // offset.
+          leader.flushMarkers();
+          appendEntry(
+              index -> new ControlEntry.DeleteRecords(endOffset, getTimeMillis()), admitted);
+        });
   }
 
   void appendChunk(LongFunction<ControlEntry> entryFactory, Consumer<ErrorCode> callback) {

@@ -45,13 +45,11 @@ public final class DeferralScheduler {
   private final EnumCounter<DeferralEvent> events;
   private final int loopCount;
   private final int delayPercent;
-  private final long maxHeldBytes;
   private final MedianEstimate openTime = new MedianEstimate();
   private final MedianEstimate replicationTime = new MedianEstimate();
   private List<PartitionDeferrals> polledPartitions = new ArrayList<>();
   private double availableCount = MAX_BURST_COUNT;
   private int blockerCount;
-  private long heldBytes;
 
   /** Moves a fixed ratio towards each sample, so that outliers weigh no more than other samples. */
   private static final class MedianEstimate {
@@ -70,7 +68,6 @@ public final class DeferralScheduler {
     this.events = context.metrics().deferralEvents();
     this.loopCount = context.loopCount();
     this.delayPercent = config.deferralDelayPercent();
-    this.maxHeldBytes = config.maxWaitingBytes();
     this.decisionReadSender = new DecisionReadSender(context, this::getReadIntervalNanos);
   }
 
@@ -121,23 +118,6 @@ public final class DeferralScheduler {
   int getFreeBlockerCount() {
     int share = MAX_BLOCKERS_PER_CLUSTER / (cluster.getMetadata().getBrokers().size() * loopCount);
     return Math.max(share, MIN_BLOCKERS_PER_LOOP) - blockerCount;
-  }
-
-  /** Returns false if this loop holds too many requests already. */
-  boolean reserveMemory(HeldRequest request) {
-    boolean hasRoom = heldBytes < maxHeldBytes;
-    if (hasRoom) {
-      heldBytes += request.getSizeBytes();
-    }
-    return hasRoom;
-  }
-
-  boolean isMemoryHalfUsed() {
-    return heldBytes >= maxHeldBytes / 2;
-  }
-
-  void releaseMemory(HeldRequest request) {
-    heldBytes -= request.getSizeBytes();
   }
 
   long getDecisionReadTimeoutNanos() {

@@ -13,10 +13,4 @@ import org.jspecify.annotations.Nullable;
  * @param callback receives NONE when the request may proceed, or why it is refused
  */
 record HeldRequest(
-    long readId, long startNanos, @Nullable WriteRequest write, Consumer<ErrorCode> callback) {
-  private static final int OVERHEAD_BYTES = 200;
-
-  int getSizeBytes() {
-    return OVERHEAD_BYTES + (write == null ? 0 : write.batch().length);
-  }
-}
+    long readId, long startNanos, @Nullable WriteRequest write, Consumer<ErrorCode> callback) {}

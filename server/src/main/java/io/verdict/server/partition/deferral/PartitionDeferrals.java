@@ -112,10 +112,6 @@ public final class PartitionDeferrals {
             context.loop().getMonotonicNanos(),
             write,
             callback);
-    if (!scheduler.reserveMemory(request)) {
-      callback.accept(ErrorCode.OVERLOADED);
-      return;
-    }
     lastHeldReadId = request.readId();
     heldRequests.add(request);
     scheduleAdvance();
@@ -357,7 +353,7 @@ public final class PartitionDeferrals {
     }
     // The other producers' writes need memory too while they wait for evidence.
     long holdEndNanos =
-        scheduler.isMemoryHalfUsed() ? getMinHoldEndNanos(deferral) : deferral.holdEndNanos;
+        partition.requestBudget.isHalfUsed() ? getMinHoldEndNanos(deferral) : deferral.holdEndNanos;
     if (!deferral.laterWrites.isEmpty() && nowNanos > holdEndNanos) {
       deferral.isRevoked = true;
     }
@@ -500,7 +496,6 @@ public final class PartitionDeferrals {
   }
 
   private void completeRequest(HeldRequest request, ErrorCode error) {
-    scheduler.releaseMemory(request);
     request.callback().accept(error);
   }
 

@@ -22,6 +22,14 @@ public final class AbortedBatches {
     return startOffset;
   }
 
+  int getSize() {
+    return size;
+  }
+
+  int countBelow(long offset) {
+    return findInsertionIndex(offset);
+  }
+
   public boolean isAborted(long baseOffset) {
     return size > 0
         && baseOffset <= baseOffsets[size - 1]

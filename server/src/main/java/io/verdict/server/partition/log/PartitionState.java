@@ -48,6 +48,7 @@ public final class PartitionState {
   /** The last of those epochs, or -1. This copy saves each write three cache misses. */
   private long lastWriteEpoch;
 
+  private long unmarkedBatchCount;
   private long nextOffset;
   private long maxTimestamp;
   private boolean hasExpiredProducers;
@@ -100,6 +101,7 @@ public final class PartitionState {
         transaction.restoreDetail(version2.details().get(index), nowNanos);
       }
       unmarkedTransactions.addTransaction(transaction);
+      unmarkedBatchCount += transaction.getBatchCount();
       if (transaction.hasOffsets()) {
         unmarkedTransactions.appendOpen(transaction);
       } else {
@@ -219,6 +221,7 @@ public final class PartitionState {
       WriteEntry write, long term, long nowNanos) {
     TransactionId id = write.getTransactionId();
     long baseOffset = write.getBaseOffset();
+    unmarkedBatchCount++;
     PartitionTransaction transaction = findTransaction(id);
     if (transaction != null) {
       transaction.addBatch(baseOffset);
@@ -333,6 +336,7 @@ public final class PartitionState {
     if (transaction != null) {
       setOutcome(transaction, committed);
       unmarkedTransactions.removeTransaction(transaction);
+      unmarkedBatchCount -= transaction.getBatchCount();
       keyedRecords.applyMarker(id, committed);
     }
   }
@@ -411,6 +415,10 @@ public final class PartitionState {
 
   public int getUnmarkedTransactionCount() {
     return unmarkedTransactions.getSize();
+  }
+
+  public long getUnmarkedBatchCount() {
+    return unmarkedBatchCount;
   }
 
   public long getNextOffset() {

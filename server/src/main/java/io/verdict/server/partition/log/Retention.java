@@ -99,9 +99,10 @@ public final class Retention {
         head -> {
           PartitionState state = partition.getState();
           state.abortedBatches.advanceStartOffset(head.firstUnmarkedOffset());
+          partition.updateStateSize();
           boolean hasWrites = head.baseOffset() < state.getNextOffset();
           boolean hasChunks = head.appendedChunkBytes() < state.compactedLog.getAppendedBytes();
-          if ((isRollDue && hasWrites)
+          if (((isRollDue || partition.stateAccount.needsSegmentRoll(state)) && hasWrites)
               || (needsSpace && isLastSegmentObsolete(config) && (hasWrites || hasChunks))) {
             replica.getLogReader().rollSegment();
           }

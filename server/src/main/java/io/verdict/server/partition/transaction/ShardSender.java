@@ -10,6 +10,8 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MemoryBudget;
+import io.verdict.server.runtime.MemoryUse;
 import io.verdict.server.runtime.PacedSender;
 import io.verdict.server.runtime.ShardPacketBudget;
 import java.util.ArrayDeque;
@@ -26,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * copy. See journal/bugs/resources/election-collapse.md.
  */
 public final class ShardSender implements ClusterView.Listener {
-  private static final int MAX_QUEUED_MESSAGES = 250_000;
 
   /** Each kind has its own queue per shard, so that a backlog of commits delays no abort. */
   enum Kind {
@@ -46,6 +47,9 @@ public final class ShardSender implements ClusterView.Listener {
     /** Returns false if the request may be dropped from its queue. */
     boolean isNeeded();
 
+    /** Returns the heap that it takes in a queue. */
+    int getSizeBytes();
+
     default void onSent() {}
   }
 
@@ -61,11 +65,12 @@ public final class ShardSender implements ClusterView.Listener {
   /** The keys of {@link #queues} in round-robin order. */
   private final ArrayDeque<Route> queuedRoutes = new ArrayDeque<>();
 
-  private int queuedCount;
+  private final MemoryBudget queueBudget;
 
   public ShardSender(LoopContext context) {
     this.context = context;
     cluster = context.cluster();
+    queueBudget = context.getBudget(MemoryUse.SHARD_MESSAGES);
     budget = new ShardPacketBudget(cluster);
     voteSender = new PacedSender(context.loop(), connectionCount -> computeIntervalNanos());
   }
@@ -100,8 +105,11 @@ public final class ShardSender implements ClusterView.Listener {
       queues.put(route, queue);
       queuedRoutes.add(route);
     }
-    if (queuedCount < MAX_QUEUED_MESSAGES && queue.put(request.getKey(), request) == null) {
-      queuedCount++;
+    if (queueBudget.tryReserveBytes(request.getSizeBytes())) {
+      Request replaced = queue.put(request.getKey(), request);
+      if (replaced != null) {
+        queueBudget.releaseBytes(replaced.getSizeBytes());
+      }
     }
     return false;
   }
@@ -122,7 +130,7 @@ public final class ShardSender implements ClusterView.Listener {
     Route route = new Route(Kind.VOTE, shard);
     Map<Object, Request> queue = queues.remove(route);
     if (queue != null) {
-      queuedCount -= queue.size();
+      queue.values().forEach(request -> queueBudget.releaseBytes(request.getSizeBytes()));
       queuedRoutes.remove(route);
     }
   }
@@ -192,11 +200,12 @@ public final class ShardSender implements ClusterView.Listener {
     while (!readyRoutes.isEmpty()) {
       Route route = readyRoutes.removeFirst();
       Iterator<Request> messages = requireNonNull(queues.get(route)).values().iterator();
-      if (!messages.hasNext()) {
+      Request oldest = messages.hasNext() ? messages.next() : null;
+      if (oldest == null) {
         queues.remove(route);
-      } else if (trySendOrDrop(route, messages.next())) {
+      } else if (trySendOrDrop(route, oldest)) {
         messages.remove();
-        queuedCount--;
+        queueBudget.releaseBytes(oldest.getSizeBytes());
         readyRoutes.add(route);
       } else {
         queuedRoutes.add(route);

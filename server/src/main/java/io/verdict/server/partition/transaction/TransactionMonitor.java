@@ -37,6 +37,7 @@ public final class TransactionMonitor {
 
   private static final long TIMEOUT_REPLICATION_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int MAX_EARLY_ABORTS = 4096;
+  private static final int INQUIRY_BYTES = 128;
 
   /** A shard does not answer about an open transaction, so this many inquiries are the answer. */
   private static final int UNANSWERED_INQUIRY_COUNT = 4;
@@ -104,6 +105,11 @@ public final class TransactionMonitor {
     @Override
     public Object getKey() {
       return message;
+    }
+
+    @Override
+    public int getSizeBytes() {
+      return INQUIRY_BYTES;
     }
 
     @Override

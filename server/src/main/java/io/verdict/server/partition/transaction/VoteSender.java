@@ -20,12 +20,15 @@ import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MemoryBudget;
+import io.verdict.server.runtime.MemoryUse;
 import io.verdict.server.runtime.MessageDispatcher;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * only time, since the producer resends the write.
  */
 public final class VoteSender implements ClusterView.Listener {
-  private static final int MAX_RETAINED_VOTES = 250_000;
+  /** A vote and its parts, without the commit request. */
+  private static final int VOTE_OVERHEAD_BYTES = 256;
 
   private static final long UNDECIDED = Long.MAX_VALUE;
 
@@ -79,6 +83,11 @@ public final class VoteSender implements ClusterView.Listener {
     }
 
     @Override
+    public int getSizeBytes() {
+      return VOTE_OVERHEAD_BYTES + vote.part().commitRequest().length;
+    }
+
+    @Override
     public boolean isNeeded() {
       return castTick >= expiredTick;
     }
@@ -97,6 +106,7 @@ public final class VoteSender implements ClusterView.Listener {
   private final LoopContext context;
   private final IntFunction<@Nullable Partition> getPartition;
   private final ShardSender sender;
+  private final MemoryBudget budget;
 
   /** Repeated to a shard's new leader. Producers rely on that, and resend only after a timeout. */
   private final ArrayDeque<SentVote> sentVotes = new ArrayDeque<>();
@@ -115,6 +125,7 @@ public final class VoteSender implements ClusterView.Listener {
     this.context = context;
     this.getPartition = getPartition;
     this.sender = sender;
+    this.budget = context.getBudget(MemoryUse.SENT_VOTES);
   }
 
   public void registerHandlers() {
@@ -159,12 +170,14 @@ public final class VoteSender implements ClusterView.Listener {
   }
 
   private void castVote(int groupId, WriteVote vote) {
-    if (sentVotes.size() == MAX_RETAINED_VOTES) {
-      sentVotes.removeFirst();
+    if (budget.isExhausted() && !sentVotes.isEmpty()) {
+      budget.releaseBytes(sentVotes.removeFirst().getSizeBytes());
     }
     PartitionTransaction transaction = findTransaction(groupId, vote);
     SentVote sent = new SentVote(groupId, transaction, vote);
-    sentVotes.add(sent);
+    if (budget.tryReserveBytes(sent.getSizeBytes())) {
+      sentVotes.add(sent);
+    }
     sendVote(sent);
     if (transaction != null) {
       transaction.hasVoted = true;
@@ -211,8 +224,11 @@ public final class VoteSender implements ClusterView.Listener {
         (shard, backlog) -> backlog.completeTick(timing, sender.isCongested(shard)));
     expiredTick =
         tickCount - PromiseLimits.COMMIT_NANOS / context.cluster().getTiming().getRoundTripNanos();
-    sentVotes.removeIf(
-        sent -> !sent.isNeeded() || sent.decisionTick < progressTickByShard.get(sent.shard));
+    Predicate<SentVote> isObsolete =
+        sent -> !sent.isNeeded() || sent.decisionTick < progressTickByShard.get(sent.shard);
+    budget.releaseBytes(
+        sentVotes.stream().filter(isObsolete).mapToLong(SentVote::getSizeBytes).sum());
+    sentVotes.removeIf(isObsolete);
     tickCount++;
   }
 

@@ -55,11 +55,11 @@ public final class IdempotentExpiration {
   }
 
   /** Returns the offset below which the last write of an expired producer lies. */
-  public long getExpiredOffset(int producerCount) {
-    if (producerCount <= retainedProducerCount) {
+  public long getExpiredOffset(int producerCount, boolean needsMemory) {
+    if (!needsMemory && producerCount <= retainedProducerCount) {
       return 0;
     }
-    return producerCount > shortIdleProducerCount
+    return needsMemory || producerCount > shortIdleProducerCount
         ? Math.max(normalSampler.agedOffset, shortSampler.agedOffset)
         : normalSampler.agedOffset;
   }

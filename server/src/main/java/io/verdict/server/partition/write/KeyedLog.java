@@ -115,7 +115,12 @@ public final class KeyedLog {
     } else if (RecordBatches.validateBatch(batch) != null) {
       request.refuse(ErrorCode.INVALID_REQUEST);
     } else {
-      leader.handleWrite(request, null);
+      leader
+          .getRequestBudget()
+          .admitWrite(
+              batch.length,
+              request.callback(),
+              admitted -> leader.handleWrite(request.withCallback(admitted), null));
     }
   }
 }

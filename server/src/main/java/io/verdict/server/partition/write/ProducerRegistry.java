@@ -13,6 +13,8 @@ import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.server.partition.BrokerConfig;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MemoryBudget;
+import io.verdict.server.runtime.MemoryUse;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,7 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProducerRegistry {
 
-  private static final int WAITER_OVERHEAD_BYTES = 200;
+  /** A map entry with its key, principal and connection list, or a running check. */
+  static final int PRODUCER_BYTES = 320;
+
+  private static final int WAITER_BYTES = 200;
   private static final long NO_CHECK = -1;
 
   /** Above the number of paths that a producer can try within its silence timeout. */
@@ -38,7 +43,8 @@ public final class ProducerRegistry {
 
   private final EventLoop loop;
   private final ClusterView cluster;
-  private final BrokerConfig config;
+  private final MemoryBudget producerBudget;
+  private final MemoryBudget writeBudget;
   private final long recheckNanos;
 
   /** The least recently used entry is first. */
@@ -47,7 +53,6 @@ public final class ProducerRegistry {
 
   private final RequestTable<ProducerEpoch, Check> checks;
   private long nextCheckId;
-  private long waitingBytes;
   private long nextEvictionNanos;
 
   /** The latest answer about an epoch. */
@@ -85,7 +90,6 @@ public final class ProducerRegistry {
     final long id;
     final long startNanos;
     final List<Consumer<ErrorCode>> waiters = new ArrayList<>();
-    long waitingBytes;
 
     Check(long id, long startNanos) {
       this.id = id;
@@ -96,7 +100,11 @@ public final class ProducerRegistry {
   public ProducerRegistry(LoopContext context, BrokerConfig config) {
     this.loop = context.loop();
     this.cluster = context.cluster();
-    this.config = config;
+    this.producerBudget =
+        new MemoryBudget(
+            context.getBudget(MemoryUse.PRODUCER_CHECKS).getLimitBytes() / context.loopCount(),
+            context.getBudget(MemoryUse.PRODUCER_CHECKS));
+    this.writeBudget = context.getBudget(MemoryUse.WRITES);
     this.checks = RequestTable.createForLeaders(loop, cluster);
     this.recheckNanos = config.producerRecheckInterval().toNanos();
   }
@@ -135,15 +143,15 @@ public final class ProducerRegistry {
   }
 
   /** Gives {@code waiter} NONE once there is a new answer about the epoch, or else an error. */
-  void awaitCheck(ProducerEpoch key, int sizeBytes, Consumer<ErrorCode> waiter) {
-    Check check = waitingBytes < config.maxWaitingBytes() ? startCheck(key) : null;
-    if (check == null) {
+  void awaitCheck(ProducerEpoch key, Consumer<ErrorCode> waiter) {
+    Check check = startCheck(key);
+    // While a shard has no leader, the other half remains for the producers that need no check.
+    if (check == null || writeBudget.isHalfUsed()) {
       waiter.accept(ErrorCode.OVERLOADED);
       return;
     }
     check.waiters.add(waiter);
-    check.waitingBytes += sizeBytes + WAITER_OVERHEAD_BYTES;
-    waitingBytes += sizeBytes + WAITER_OVERHEAD_BYTES;
+    writeBudget.reserveBytes(WAITER_BYTES);
   }
 
   public boolean isKnownFenced(ProducerEpoch key) {
@@ -204,7 +212,7 @@ public final class ProducerRegistry {
     Check check = request.state;
     switch (status.error()) {
       case NONE, PRODUCER_FENCED -> {
-        Producer producer = producers.computeIfAbsent(key, unused -> new Producer());
+        Producer producer = producers.computeIfAbsent(key, unused -> createProducer());
         producer.principal = status.principal();
         producer.isFenced |= status.error() == ErrorCode.PRODUCER_FENCED;
         producer.checkId = check.id;
@@ -214,6 +222,11 @@ public final class ProducerRegistry {
       }
       default -> finishCheck(check, status.error());
     }
+  }
+
+  private Producer createProducer() {
+    producerBudget.reserveBytes(PRODUCER_BYTES);
+    return new Producer();
   }
 
   public void runTimers(long nowNanos) {
@@ -242,6 +255,7 @@ public final class ProducerRegistry {
       }
       if (producer.isFenced || producer.lastUseNanos < minUseNanos) {
         entries.remove();
+        producerBudget.releaseBytes(PRODUCER_BYTES);
       } else {
         startCheck(entry.getKey());
       }
@@ -256,6 +270,7 @@ public final class ProducerRegistry {
       return false;
     }
     entries.remove();
+    producerBudget.releaseBytes(PRODUCER_BYTES);
     return true;
   }
 
@@ -279,11 +294,10 @@ public final class ProducerRegistry {
     if (running != null) {
       return running.state;
     }
-    if (producers.size() + checks.getRequests().size() >= config.maxProducers()
-        && !producers.containsKey(key)
-        && !evictIdleProducer()) {
+    if (producerBudget.isExhausted() && !producers.containsKey(key) && !evictIdleProducer()) {
       return null;
     }
+    producerBudget.reserveBytes(PRODUCER_BYTES);
     Check check = new Check(nextCheckId++, loop.getMonotonicNanos());
     checks.addRequest(
         key,
@@ -294,7 +308,8 @@ public final class ProducerRegistry {
   }
 
   private void finishCheck(Check check, ErrorCode result) {
-    waitingBytes -= check.waitingBytes;
+    producerBudget.releaseBytes(PRODUCER_BYTES);
+    writeBudget.releaseBytes((long) WAITER_BYTES * check.waiters.size());
     check.waiters.forEach(waiter -> waiter.accept(result));
   }
 

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Maps producer ids to their {@link SequenceState}, in one array with linear probing. A node holds
  * millions of these entries, and an object for each would dominate its heap and garbage collection.
+ * The array is 64% to 80% full while it grows, and shrinks, so that its size follows the entry
+ * count.
  */
 public final class SequenceTable {
   /** A slot is: producer id, epoch and length of the contiguous run, next sequence, base offset. */
@@ -15,7 +17,7 @@ public final class SequenceTable {
   private static final int NEXT_SEQUENCE = 2;
   private static final int LAST_BASE_OFFSET = 3;
 
-  private long[] slots = new long[4 * SLOT_LENGTH];
+  private long[] slots = createSlots(0);
   private int size;
 
   /** Receives one entry. It must not modify the table. */
@@ -27,9 +29,7 @@ public final class SequenceTable {
   public static SequenceTable decodeTable(long[] values) {
     SequenceTable table = new SequenceTable();
     // The values are in hash order, so inserting them into a growing table would be quadratic.
-    while (table.isOverloaded(values.length / 5)) {
-      table.slots = new long[table.slots.length * 2];
-    }
+    table.slots = createSlots(values.length / 5);
     for (int index = 0; index < values.length; index += 5) {
       table.putState(
           values[index],
@@ -59,6 +59,10 @@ public final class SequenceTable {
     return values;
   }
 
+  long getArrayBytes() {
+    return (long) Long.BYTES * slots.length;
+  }
+
   public int getSize() {
     return size;
   }
@@ -71,7 +75,7 @@ public final class SequenceTable {
   public void putState(long producerId, SequenceState state) {
     int slot = findSlot(producerId);
     if (!isOccupied(slot) && isOverloaded(++size)) {
-      doubleCapacity();
+      resizeSlots();
       slot = findSlot(producerId);
     }
     long runLength = Math.min(state.nextSequence() - state.firstSequence(), Integer.MAX_VALUE);
@@ -95,6 +99,9 @@ public final class SequenceTable {
         System.arraycopy(slots, slot, slots, targetSlot, SLOT_LENGTH);
         slots[slot + NEXT_SEQUENCE] = 0;
       }
+    }
+    if (slots.length / SLOT_LENGTH > getCapacity(size + size / 4) + 2) {
+      resizeSlots();
     }
   }
 
@@ -122,24 +129,32 @@ public final class SequenceTable {
   }
 
   private boolean isOverloaded(int entryCount) {
-    return entryCount > slots.length / SLOT_LENGTH * 3 / 4;
+    return entryCount > slots.length / SLOT_LENGTH * 4 / 5;
+  }
+
+  private static int getCapacity(int entryCount) {
+    return entryCount * 25 / 16 + 4;
+  }
+
+  private static long[] createSlots(int entryCount) {
+    return new long[getCapacity(entryCount) * SLOT_LENGTH];
   }
 
   private int getNextSlot(int slot) {
-    return (slot + SLOT_LENGTH) & (slots.length - 1);
+    return slot + SLOT_LENGTH == slots.length ? 0 : slot + SLOT_LENGTH;
   }
 
   private int findSlot(long producerId) {
-    int slot = (Hashing.hash(producerId) * SLOT_LENGTH) & (slots.length - 1);
+    int slot = Math.floorMod(Hashing.hash(producerId), slots.length / SLOT_LENGTH) * SLOT_LENGTH;
     while (isOccupied(slot) && slots[slot] != producerId) {
       slot = getNextSlot(slot);
     }
     return slot;
   }
 
-  private void doubleCapacity() {
+  private void resizeSlots() {
     long[] previousSlots = slots;
-    slots = new long[previousSlots.length * 2];
+    slots = createSlots(size);
     for (int slot = 0; slot < previousSlots.length; slot += SLOT_LENGTH) {
       if (previousSlots[slot + NEXT_SEQUENCE] != 0) {
         System.arraycopy(previousSlots, slot, slots, findSlot(previousSlots[slot]), SLOT_LENGTH);

@@ -23,7 +23,6 @@ public final class WriteFinder {
 
   private final EventLoop loop;
   private final Partition partition;
-  private final int maxSearchCount;
   private List<Search> waitingSearches = new ArrayList<>();
   private boolean isRunning;
 
@@ -102,10 +101,9 @@ public final class WriteFinder {
     }
   }
 
-  public WriteFinder(EventLoop loop, Partition partition, int maxSearchCount) {
+  public WriteFinder(EventLoop loop, Partition partition) {
     this.loop = loop;
     this.partition = partition;
-    this.maxSearchCount = maxSearchCount;
   }
 
   /**
@@ -123,10 +121,6 @@ public final class WriteFinder {
   }
 
   private void addSearch(Search search) {
-    if (waitingSearches.size() >= maxSearchCount) {
-      search.callback.onResult(null, /* isComplete= */ false);
-      return;
-    }
     waitingSearches.add(search);
     if (!isRunning) {
       isRunning = true;

@@ -23,6 +23,7 @@ import io.verdict.server.runtime.EnumCounter;
 import io.verdict.server.runtime.LoopContext;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -63,22 +64,40 @@ public final class WriteHandler {
    */
   public void appendKafkaBatch(
       int groupId, byte[] batch, SequenceRules rules, WriteCallback onComplete) {
-    WriteCallback callback = countResults(onComplete);
+    admitRequest(
+        groupId,
+        batch.length,
+        countResults(onComplete),
+        (leader, callback) ->
+            leader.expiredProducers.findState(
+                batch,
+                (error, expiredState) -> {
+                  if (error == ErrorCode.NONE) {
+                    routeKafkaBatch(groupId, batch, rules, expiredState, callback);
+                  } else {
+                    callback.onComplete(error, WriteCallback.UNKNOWN_OFFSET);
+                  }
+                }));
+  }
+
+  /**
+   * Runs {@code handler} if the partition is led here and has memory for the request; otherwise
+   * refuses. The handler must complete the callback that it is given.
+   */
+  private void admitRequest(
+      int groupId,
+      int batchBytes,
+      WriteCallback callback,
+      BiConsumer<PartitionLeader, WriteCallback> handler) {
     Partition partition = partitions.get(groupId);
     PartitionLeader leader = partition == null ? null : partition.getLeader();
     if (leader == null) {
       callback.onComplete(getRoutingError(groupId), WriteCallback.UNKNOWN_OFFSET);
-      return;
+    } else {
+      leader
+          .getRequestBudget()
+          .admitWrite(batchBytes, callback, admitted -> handler.accept(leader, admitted));
     }
-    leader.expiredProducers.findState(
-        batch,
-        (error, expiredState) -> {
-          if (error == ErrorCode.NONE) {
-            routeKafkaBatch(groupId, batch, rules, expiredState, callback);
-          } else {
-            callback.onComplete(error, WriteCallback.UNKNOWN_OFFSET);
-          }
-        });
   }
 
   private void routeKafkaBatch(
@@ -270,13 +289,8 @@ public final class WriteHandler {
     WriteCallback callback =
         (error, baseOffset) ->
             connection.send(new WriteLocation(groupId, request.writeSequence(), error, baseOffset));
-    Partition partition = partitions.get(groupId);
-    PartitionLeader leader = partition == null ? null : partition.getLeader();
-    if (leader == null) {
-      callback.onComplete(getRoutingError(groupId), WriteCallback.UNKNOWN_OFFSET);
-    } else {
-      leader.locator.locateWrite(request, callback);
-    }
+    admitRequest(
+        groupId, 0, callback, (leader, admitted) -> leader.locator.locateWrite(request, admitted));
   }
 
   public void handlePing(Connection connection, ProducerPing ping) {
@@ -298,7 +312,6 @@ public final class WriteHandler {
     }
     producers.awaitCheck(
         producer,
-        0,
         error -> {
           if (error == ErrorCode.NONE) {
             checkProducer(producer, principal, connection, callback);
@@ -383,7 +396,13 @@ public final class WriteHandler {
         && request.timeoutMillis() > Limits.MAX_TRANSACTION_TIMEOUT_MILLIS) {
       request.refuse(ErrorCode.LIMIT_EXCEEDED);
     } else {
-      routeTransactionalWrite(groupId, request, principal, connection, registrar);
+      admitRequest(
+          groupId,
+          request.batch().length,
+          request.callback(),
+          (leader, admitted) ->
+              routeTransactionalWrite(
+                  groupId, request.withCallback(admitted), principal, connection, registrar));
     }
   }
 
@@ -407,9 +426,7 @@ public final class WriteHandler {
     ErrorCode admission = producers.admitProducer(producer, principal, connection, minCheckId);
     if (admission == null) {
       producers.awaitCheck(
-          producer,
-          request.batch().length,
-          createContinuation(groupId, request, principal, connection, registrar));
+          producer, createContinuation(groupId, request, principal, connection, registrar));
     } else if (admission != ErrorCode.NONE) {
       request.refuse(admission);
     } else if (registrar == null || request.hasUsedSequence(previous)) {

@@ -34,8 +34,6 @@ public final class WriteLocator {
     PartitionTransaction transaction = partition.getState().findTransaction(id);
     if (transaction == null || !transaction.isOpen()) {
       findOffset(request, callback);
-    } else if (waiters.size() >= context.config().maxPendingWrites()) {
-      callback.onComplete(ErrorCode.OVERLOADED, WriteCallback.UNKNOWN_OFFSET);
     } else {
       if (!transaction.isCommitKnown && !waiters.containsKey(id)) {
         context.monitor().inquireOutcome(leader, id, null);

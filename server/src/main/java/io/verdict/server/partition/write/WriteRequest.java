@@ -44,6 +44,19 @@ public record WriteRequest(
         /* hasUniqueSequences= */ false);
   }
 
+  WriteRequest withCallback(WriteCallback newCallback) {
+    return new WriteRequest(
+        kind,
+        transactionId,
+        sequence,
+        lowestPendingSequence,
+        timeoutMillis,
+        batch,
+        newCallback,
+        carriesCommit,
+        hasUniqueSequences);
+  }
+
   public long getProducerId() {
     return transactionId.producerId();
   }

@@ -20,7 +20,10 @@ import io.verdict.server.coordinator.format.StateLogEntry;
 import io.verdict.server.coordinator.format.StateRecord;
 import io.verdict.server.coordinator.state.ShardState;
 import io.verdict.server.coordinator.store.RocksDbStoreFactory;
+import io.verdict.server.coordinator.store.ShardMemory;
 import io.verdict.server.coordinator.store.ShardStore;
+import io.verdict.server.runtime.MemoryConfig;
+import io.verdict.server.runtime.NodeMemory;
 import io.verdict.server.runtime.ThreadWorkerFactory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -57,7 +60,15 @@ class OutcomeStorageMeasurement {
             new ThreadWorkerFactory("shard", MeasuredControllers::haltProcess);
         NettyNetwork network = new NettyNetwork("shard", 1, MeasuredControllers::haltProcess)) {
       EventLoop loop = network.getLoops().get(0);
-      ShardStore store = new ShardStore(0, loop, workers, stores, CoordinatorConfig.DEFAULT);
+      ShardStore store =
+          new ShardStore(
+              0,
+              loop,
+              workers,
+              stores,
+              CoordinatorConfig.DEFAULT,
+              ShardMemory.divideHeap(
+                  new NodeMemory(MemoryConfig.DEFAULT), CoordinatorConfig.DEFAULT, 1));
       ShardState state = new ShardState(0, 1, store, new byte[0]);
       long sequenceCount = OUTCOME_COUNT / PRODUCER_COUNT;
       List<StateRecord> opens =

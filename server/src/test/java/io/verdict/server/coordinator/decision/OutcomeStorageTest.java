@@ -13,8 +13,11 @@ import io.verdict.server.coordinator.format.ProducerEpoch;
 import io.verdict.server.coordinator.format.StateLogEntry;
 import io.verdict.server.coordinator.format.StateRecord;
 import io.verdict.server.coordinator.state.ShardState;
+import io.verdict.server.coordinator.store.ShardMemory;
 import io.verdict.server.coordinator.store.ShardStore;
 import io.verdict.server.raft.StateMachine;
+import io.verdict.server.runtime.MemoryConfig;
+import io.verdict.server.runtime.NodeMemory;
 import io.verdict.testkit.simulator.SimulatedKeyValueStores;
 import io.verdict.testkit.simulator.SimulatedProcess;
 import io.verdict.testkit.simulator.Simulator;
@@ -52,7 +55,15 @@ class OutcomeStorageTest {
 
     TestReplica(SimulatedKeyValueStores stores) {
       this.stores = stores;
-      store = new ShardStore(0, loop, process, stores, CoordinatorConfig.DEFAULT);
+      store =
+          new ShardStore(
+              0,
+              loop,
+              process,
+              stores,
+              CoordinatorConfig.DEFAULT,
+              ShardMemory.divideHeap(
+                  new NodeMemory(MemoryConfig.DEFAULT), CoordinatorConfig.DEFAULT, 1));
       restoreSnapshot(0, new byte[0]);
     }
 

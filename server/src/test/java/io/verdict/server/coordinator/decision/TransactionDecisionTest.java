@@ -14,6 +14,7 @@ import io.verdict.protocol.message.CoordinatorMessage.LookupKey;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
+import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
@@ -30,6 +31,7 @@ import io.verdict.testkit.simulator.SimulatedKeyValueStores;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -231,6 +233,26 @@ class TransactionDecisionTest extends CoordinatorFixture {
         .extracting(TransactionStatus::error)
         .containsExactly(ErrorCode.OVERLOADED, ErrorCode.NONE, ErrorCode.NONE, ErrorCode.NONE);
     assertThat(assertAborted(responses.get(3).decision()).reason()).isEqualTo(AbortReason.RESOLVED);
+  }
+
+  @Test
+  void commitsCountByTheirSizeUntilTheyAreDecided() {
+    startCluster(
+        StorageConfig.TINY,
+        new CoordinatorConfig(KEY_RETENTION, RESOLVE_WINDOW, IDLE_TIMEOUT, 10, 50, 1 << 20));
+    int[] groupIds =
+        IntStream.range(0, 4_096).map(index -> GroupIds.FIRST_PARTITION + index).toArray();
+
+    // 50 usual commits take 50 KiB, and each of these takes 17 KiB.
+    for (int round = 0; round < 2; round++) {
+      Message[] commits =
+          IntStream.range(10 * round, 10 * round + 10)
+              .mapToObj(sequence -> new CommitTransaction(createId(0, sequence), groupIds, null))
+              .toArray(Message[]::new);
+      assertThat(exchangeMessages(0, TransactionStatus.class, commits))
+          .filteredOn(status -> status.error() == ErrorCode.OVERLOADED)
+          .hasSize(7);
+    }
   }
 
   @Test

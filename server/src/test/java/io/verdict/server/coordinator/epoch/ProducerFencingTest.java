@@ -297,9 +297,9 @@ class ProducerFencingTest extends CoordinatorFixture {
   @Test
   void largestEpochsCloseWhenOutcomesExceedTheHeapLimit() {
     startCluster(StorageConfig.DEFAULT, CoordinatorConfig.DEFAULT);
-    // Each decision has a page of its own. 340 epochs of 700 pages exceed 128 MiB by about a tenth.
+    // Each decision has a page of its own. 302 epochs of 700 pages exceed 114 MiB by about a tenth.
     List<OpenProducerResponse> large =
-        IntStream.range(0, 340).mapToObj(number -> openProducer("large-" + number)).toList();
+        IntStream.range(0, 302).mapToObj(number -> openProducer("large-" + number)).toList();
     commitScatteredSequences(List.of(producer), 1);
     commitScatteredSequences(large, 700);
     simulator.runFor(Duration.ofSeconds(3));

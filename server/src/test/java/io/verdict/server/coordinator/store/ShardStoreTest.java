@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.verdict.runtime.Worker;
 import io.verdict.server.coordinator.CoordinatorFixture;
 import io.verdict.server.coordinator.format.KeyRecord;
+import io.verdict.server.runtime.MemoryConfig;
+import io.verdict.server.runtime.NodeMemory;
 import io.verdict.testkit.simulator.SimulatedKeyValueStores;
 import io.verdict.testkit.simulator.SimulatedProcess;
 import io.verdict.testkit.simulator.Simulator;
@@ -31,7 +33,9 @@ class ShardStoreTest {
             shard ->
                 new BufferedStore(
                     new SimulatedKeyValueStores(simulator.getRandom()).openStore(shard)),
-            CoordinatorFixture.CONFIG);
+            CoordinatorFixture.CONFIG,
+            ShardMemory.divideHeap(
+                new NodeMemory(MemoryConfig.DEFAULT), CoordinatorFixture.CONFIG, 1));
     KeyRecord record = new KeyRecord.Closed(1, 2);
     List<KeyRecord> readRecords = new ArrayList<>();
 

@@ -7,6 +7,8 @@ import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.CoordinatorConfig;
 import io.verdict.server.coordinator.format.KeyRecord;
 import io.verdict.server.raft.StateMachine.Chunk;
+import io.verdict.server.runtime.MemoryConfig;
+import io.verdict.server.runtime.NodeMemory;
 import io.verdict.testkit.simulator.SimulatedProcess;
 import io.verdict.testkit.simulator.Simulator;
 import java.io.IOException;
@@ -53,7 +55,14 @@ class StoreFileCopyTest {
       process = simulator.startProcess(name, 1);
       stores = new RocksDbStoreFactory(directory.resolve(name), 16 << 20);
       store =
-          new ShardStore(0, process.getLoops().get(0), process, stores, CoordinatorConfig.DEFAULT);
+          new ShardStore(
+              0,
+              process.getLoops().get(0),
+              process,
+              stores,
+              CoordinatorConfig.DEFAULT,
+              ShardMemory.divideHeap(
+                  new NodeMemory(MemoryConfig.DEFAULT), CoordinatorConfig.DEFAULT, 1));
     }
 
     <T> T waitForCallback(Consumer<Consumer<T>> call) {

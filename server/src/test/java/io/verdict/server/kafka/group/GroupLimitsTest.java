@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.OffsetsTopic;
-import io.verdict.server.kafka.common.MemoryBudget;
 import io.verdict.server.kafka.group.GroupFixture.KafkaTransaction;
 import io.verdict.server.kafka.group.GroupFixture.Member;
 import io.verdict.server.kafka.group.membership.JoinBudget;
@@ -15,6 +14,7 @@ import io.verdict.server.kafka.group.offsets.HeapShare;
 import io.verdict.server.kafka.group.offsets.OffsetsBudget;
 import io.verdict.server.partition.log.KeyedRecords;
 import io.verdict.server.partition.write.KeyedLog;
+import io.verdict.server.runtime.MemoryBudget;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

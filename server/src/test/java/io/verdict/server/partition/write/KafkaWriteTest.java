@@ -172,7 +172,7 @@ class KafkaWriteTest {
     IdempotentExpiration expiration = new IdempotentExpiration(BrokerConfig.DEFAULT);
     for (int hour = 0; hour <= 72; hour++) {
       expiration.sampleOffset(Duration.ofHours(hour).toNanos(), /* nextOffset= */ hour);
-      assertThat(expiration.getExpiredOffset(50_000))
+      assertThat(expiration.getExpiredOffset(50_000, /* needsMemory= */ false))
           .isBetween(hour - 48L, Math.max(0, hour - 24L));
     }
   }

@@ -11,6 +11,7 @@ import io.verdict.server.partition.BrokerConfig;
 import io.verdict.server.partition.BrokerFixture;
 import io.verdict.server.partition.RecordingConnection;
 import io.verdict.server.partition.ScriptedProducer;
+import io.verdict.server.runtime.MemoryUse;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -41,13 +42,16 @@ class ProducerRegistryTest {
 
   @Test
   void idleProducersAreEvictedForANewOne() {
+    fixture.restartWithLimit(MemoryUse.PRODUCER_CHECKS, 100L * ProducerRegistry.PRODUCER_BYTES);
     RecordingConnection connection = new RecordingConnection(null, Peer.ANONYMOUS);
-    for (int index = 0; index < BrokerConfig.DEFAULT.maxProducers(); index++) {
+    for (int index = 0; index < 200; index++) {
       connection.deliverMessage(fixture.getLeaderNode(), new ProducerPing(100L + index, 1));
-      if (index % 1_000 == 999) {
-        fixture.runForMillis(100);
-      }
+      fixture.runForMillis(1);
     }
+    assertThat(fixture.shard.checkCount).isEqualTo(100);
+    assertThat(producer.sendAndWait(producer.createWrite("a")).error())
+        .isEqualTo(ErrorCode.OVERLOADED);
+    fixture.runForMillis(20_000);
     connection.close();
 
     producer.commitValues("a");

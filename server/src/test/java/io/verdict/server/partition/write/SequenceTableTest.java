@@ -44,6 +44,19 @@ class SequenceTableTest {
   }
 
   @Test
+  void arrayFollowsTheEntryCount() {
+    SequenceTable table = new SequenceTable();
+    for (int step = 0; step < 20_000; step++) {
+      if (step < 10_000) {
+        table.putState(step, new SequenceState(0, 0, 1, step));
+      } else {
+        table.removeState(step - 10_000);
+      }
+      assertThat(table.getArrayBytes()).isLessThanOrEqualTo(63L * table.getSize() + 256);
+    }
+  }
+
+  @Test
   void forgetsOnlyTheOldestSequencesOfVeryLongRun() {
     SequenceTable table = new SequenceTable();
     table.putState(1, new SequenceState(3, 0, 1L << 40, 9));

@@ -1,0 +1,45 @@
+package io.verdict.server.coordinator.store;
+
+import io.verdict.server.coordinator.CoordinatorConfig;
+import io.verdict.server.runtime.MemoryBudget;
+import io.verdict.server.runtime.MemoryUse;
+import io.verdict.server.runtime.NodeMemory;
+
+/**
+ * One shard's part of its controller's heap. Every controller replicates every shard, so the limits
+ * on replicated state protect the followers too, if their heaps are equal.
+ *
+ * @param maxOpenProducers the open epochs, each of which every shard holds
+ * @param maxOutcomeBytes the outcomes that are not yet in the store
+ * @param maxRegistrationBytes the undecided transactions of Kafka producers
+ * @param maxPendingWrites the writes that wait for the store's worker
+ */
+public record ShardMemory(
+    RequestBudgets requests,
+    int maxOpenProducers,
+    long maxOutcomeBytes,
+    long maxRegistrationBytes,
+    long maxPendingWrites) {
+  /** An open epoch without its outcomes, and its part of a snapshot. */
+  static final int EPOCH_BYTES = 700;
+
+  private static final int STORE_WRITE_BYTES = 160;
+
+  public static ShardMemory divideHeap(
+      NodeMemory memory, CoordinatorConfig config, int shardCount) {
+    long heapBytes = memory.getHeapBytes() / shardCount;
+    long maxRequestCount = config.maxPendingRequests();
+    long decisionBytes = maxRequestCount * RequestBudgets.DECISION_BYTES;
+    long queryBytes = maxRequestCount * RequestBudgets.QUERY_BYTES;
+    return new ShardMemory(
+        new RequestBudgets(
+            MemoryBudget.createFairShare(decisionBytes, memory.getBudget(MemoryUse.COMMITS)),
+            MemoryBudget.createFairShare(decisionBytes, memory.getBudget(MemoryUse.ABORTS)),
+            MemoryBudget.createFairShare(queryBytes, memory.getBudget(MemoryUse.QUERIES)),
+            MemoryBudget.createFairShare(queryBytes, memory.getBudget(MemoryUse.INQUIRERS))),
+        (int) Math.min(config.maxOpenProducers(), heapBytes / 6 / EPOCH_BYTES),
+        heapBytes / 6,
+        heapBytes / 32,
+        heapBytes / 16 / STORE_WRITE_BYTES);
+  }
+}

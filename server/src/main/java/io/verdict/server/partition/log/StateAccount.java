@@ -1,0 +1,79 @@
+package io.verdict.server.partition.log;
+
+/** Counts one replica's {@link PartitionState} against the budgets of its replica set. */
+public final class StateAccount {
+  /** A slot of the sparsest {@link SequenceTable}, and the copies that a checkpoint makes. */
+  public static final int SEQUENCE_BYTES = 72;
+
+  /** A transaction, its table entry, its timers and its part of a snapshot. */
+  public static final int TRANSACTION_BYTES = 384;
+
+  /** A base offset in an array that doubles, and in a snapshot. */
+  private static final int BATCH_BYTES = 20;
+
+  /** The aborted batches that may remain in memory get one part in this many of their budget. */
+  private static final int ABORTED_BATCH_DIVISOR = 4;
+
+  private ReplicaSetBudgets.Share share;
+  private long sequenceBytes;
+  private long transactionBytes;
+
+  public StateAccount(ReplicaSetBudgets.Share share) {
+    this.share = share;
+  }
+
+  public void updateSize(PartitionState state) {
+    setBytes(
+        (long) SEQUENCE_BYTES * state.sequences.getSize(),
+        (long) TRANSACTION_BYTES * state.getUnmarkedTransactionCount()
+            + BATCH_BYTES * (state.getUnmarkedBatchCount() + state.abortedBatches.getSize()));
+  }
+
+  public void moveToShare(ReplicaSetBudgets.Share newShare, PartitionState state) {
+    if (newShare != share) {
+      releaseMemory();
+      share = newShare;
+      updateSize(state);
+    }
+  }
+
+  public void releaseMemory() {
+    setBytes(0, 0);
+  }
+
+  /** Nothing verifies an idempotent producer's id, so those cannot take the whole budget. */
+  public boolean admitsNewProducer(WriteKind kind) {
+    return !share.sequences.isExhausted()
+        && !(kind == WriteKind.IDEMPOTENT && share.sequences.isNearlyExhausted());
+  }
+
+  /** The last quarter of the budget lets the open transactions complete their writes. */
+  public boolean admitsTransactionalWrite(boolean opensTransaction) {
+    return !share.transactions.isExhausted()
+        && !(opensTransaction && share.transactions.isNearlyExhausted());
+  }
+
+  public boolean needsProducerExpiration() {
+    return share.sequences.isHalfUsed();
+  }
+
+  /** A replica forgets the aborted batches of a segment only once that is no longer its last. */
+  boolean needsSegmentRoll(PartitionState state) {
+    long maxBytes =
+        share.transactions.getLimitBytes() / ABORTED_BATCH_DIVISOR / share.partitionCount;
+    return share.transactions.isHalfUsed()
+        && (long) BATCH_BYTES * state.abortedBatches.countBelow(state.getFirstUnmarkedOffset())
+            > maxBytes;
+  }
+
+  private void setBytes(long newSequenceBytes, long newTransactionBytes) {
+    if (newSequenceBytes != sequenceBytes) {
+      share.sequences.reserveBytes(newSequenceBytes - sequenceBytes);
+      sequenceBytes = newSequenceBytes;
+    }
+    if (newTransactionBytes != transactionBytes) {
+      share.transactions.reserveBytes(newTransactionBytes - transactionBytes);
+      transactionBytes = newTransactionBytes;
+    }
+  }
+}

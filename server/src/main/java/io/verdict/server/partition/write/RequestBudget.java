@@ -1,0 +1,50 @@
+package io.verdict.server.partition.write;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.server.runtime.MemoryBudget;
+import java.util.function.Consumer;
+
+/**
+ * One partition's share of the memory for requests. A request is charged once, from its arrival
+ * until its response, in whichever queues it waits. A stalled partition leaves room for the others.
+ */
+public final class RequestBudget {
+  /** Covers a request's objects and callbacks, and its entries in queues. */
+  public static final int OVERHEAD_BYTES = 512;
+
+  private final MemoryBudget budget;
+
+  public RequestBudget(MemoryBudget nodeBudget) {
+    budget = MemoryBudget.createFairShare(Long.MAX_VALUE, nodeBudget);
+  }
+
+  /**
+   * Runs {@code handler} with a replacement for {@code callback} that releases the request's
+   * memory, or reports OVERLOADED.
+   */
+  void admitWrite(int batchBytes, WriteCallback callback, Consumer<WriteCallback> handler) {
+    int sizeBytes = batchBytes + OVERHEAD_BYTES;
+    if (budget.tryReserveBytes(sizeBytes)) {
+      handler.accept(
+          (error, baseOffset) -> {
+            budget.releaseBytes(sizeBytes);
+            callback.onComplete(error, baseOffset);
+          });
+    } else {
+      callback.onComplete(ErrorCode.OVERLOADED, WriteCallback.UNKNOWN_OFFSET);
+    }
+  }
+
+  /** As {@link #admitWrite}, for a request without a batch or an offset. */
+  public void admitRequest(Consumer<ErrorCode> callback, Consumer<Consumer<ErrorCode>> handler) {
+    admitWrite(
+        0,
+        (error, unknownOffset) -> callback.accept(error),
+        admitted ->
+            handler.accept(error -> admitted.onComplete(error, WriteCallback.UNKNOWN_OFFSET)));
+  }
+
+  public boolean isHalfUsed() {
+    return budget.isHalfUsed();
+  }
+}

@@ -1,0 +1,162 @@
+package io.verdict.server.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.BrokerMessage.Write;
+import io.verdict.protocol.message.BrokerMessage.WriteResponse;
+import io.verdict.protocol.metadata.MetadataDelta;
+import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.server.partition.log.StateAccount;
+import io.verdict.server.partition.write.ProducerEpoch;
+import io.verdict.server.runtime.MemoryUse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** Whatever producers send, a broker refuses the excess of its budgets, and frees them later. */
+class PartitionMemoryTest {
+  private static final int PRODUCER_COUNT = 40;
+
+  private final BrokerFixture fixture = new BrokerFixture();
+  private final ScriptedProducer producer = new ScriptedProducer(fixture, 7, 1);
+
+  @Test
+  void duplicatesOfAStalledWriteTakeAtMostHalfOfTheBudget() {
+    fixture.restartWithLimit(MemoryUse.WRITES, 1_000_000);
+    producer.commitValues("a");
+    fixture.nodes.forEach(node -> node.disk.stallFor(Duration.ofMillis(300)));
+    List<?> responses = producer.getConnection().responses;
+    responses.clear();
+    Write write = producer.createWrite("b".repeat(20_000));
+    for (int count = 0; count < 100; count++) {
+      producer.sendMessage(write);
+    }
+
+    fixture.runForMillis(100);
+    assertThat(fixture.getLeaderNode().getUsedBytes(MemoryUse.WRITES))
+        .isBetween(500_000L, 521_000L);
+    fixture.runUntil(() -> responses.size() == 100);
+    assertThat(responses)
+        .extracting(response -> ((WriteResponse) response).error())
+        .containsOnly(ErrorCode.NONE, ErrorCode.OVERLOADED)
+        .filteredOn(ErrorCode.NONE::equals)
+        .hasSize(25);
+    assertThat(fixture.getLeaderNode().getUsedBytes(MemoryUse.WRITES)).isZero();
+    assertThat(fixture.getLeader().getLogEndOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void writeAboveTheWholeBudgetIsAdmitted() {
+    fixture.restartWithLimit(MemoryUse.WRITES, 100_000);
+    producer.commitValues("a");
+    producer.commitValues("b".repeat(200_000));
+    assertThat(fixture.readValues()).hasSize(2);
+  }
+
+  @Test
+  void fullSequenceBudgetRefusesOnlyNewProducersAlsoAfterRestartAndFailover() {
+    limitProducerCount(PRODUCER_COUNT);
+    producer.commitValues("a");
+    assertThat(admitProducers(100)).isEqualTo(PRODUCER_COUNT - 1);
+
+    fixture.restartAllNodes();
+    fixture.changeLeader(1);
+    assertThat(admitProducers(1_000)).isZero();
+    producer.commitValues("b");
+    assertThat(fixture.readValues()).hasSize(PRODUCER_COUNT + 1).endsWith("b");
+  }
+
+  @Test
+  void droppedProducersAndDeletedPartitionsFreeTheSequenceBudget() {
+    limitProducerCount(PRODUCER_COUNT);
+    admitProducers(100);
+    fixture.shard.producerErrors.put(new ProducerEpoch(100, 1), ErrorCode.PRODUCER_FENCED);
+    fixture.runForMillis(3 * BrokerConfig.DEFAULT.producerRecheckInterval().toMillis());
+    assertThat(admitProducers(1_000)).isEqualTo(1);
+
+    fixture.publishChanges(new MetadataDelta.RemoveTopic(BrokerFixture.TOPIC_ID));
+    fixture.runForMillis(100);
+    assertThat(fixture.nodes)
+        .extracting(node -> node.getUsedBytes(MemoryUse.SEQUENCES))
+        .containsOnly(0L);
+  }
+
+  @Test
+  void leaderLeavesRoomForTheOtherPartitionsOfAFollower() {
+    limitProducerCount(PRODUCER_COUNT);
+    int[] groupIds = {
+      BrokerFixture.GROUP_ID + 1, BrokerFixture.GROUP_ID + 2, BrokerFixture.GROUP_ID + 3
+    };
+    int[] nodeIds = {2, 3};
+    fixture.publishChanges(
+        new MetadataDelta.SetTopic(new TopicMetadata(new UUID(3, 3), "stock", groupIds, Map.of())),
+        new MetadataDelta.SetReplicas(groupIds, nodeIds, nodeIds, List.of()));
+    fixture.runForMillis(1_100);
+
+    // Node 2 has a quarter of its partitions in this replica set, which is one of two.
+    assertThat(admitProducers(100)).isEqualTo(PRODUCER_COUNT * 3 / 8);
+  }
+
+  @Test
+  void openTransactionsAtTheLimitCompleteTheirWritesAndFreeTheBudget() {
+    fixture.restartWithLimit(MemoryUse.OPEN_TRANSACTIONS, 20L * StateAccount.TRANSACTION_BYTES);
+    List<Write> openWrites = new ArrayList<>();
+    for (int count = 0; count < 15; count++) {
+      openWrites.add(producer.writeValues("a"));
+    }
+    Write refused = producer.createWrite("b");
+    assertThat(producer.sendAndWait(refused).error()).isEqualTo(ErrorCode.OVERLOADED);
+    long sequence = refused.writeSequence() + 1;
+    Write further =
+        new Write(
+            refused.groupId(),
+            openWrites.get(0).transactionId(),
+            sequence,
+            sequence,
+            60_000,
+            refused.batch());
+    assertThat(producer.sendAndWait(further).error()).isEqualTo(ErrorCode.NONE);
+
+    openWrites.forEach(write -> fixture.shard.pushOutcome(write.transactionId(), true));
+    fixture.runForMillis(1_000);
+    assertThat(fixture.nodes)
+        .extracting(node -> node.getUsedBytes(MemoryUse.OPEN_TRANSACTIONS))
+        .containsOnly(0L);
+  }
+
+  @Test
+  void abortedBatchesNeverFillTheBudget() {
+    fixture.restartWithLimit(MemoryUse.OPEN_TRANSACTIONS, 20_000);
+    for (int count = 0; count < 2_000; count++) {
+      fixture.shard.pushOutcome(producer.writeValues("aborted").transactionId(), false);
+      fixture.runForMillis(100);
+    }
+    producer.commitValues("a");
+    assertThat(fixture.readValues()).containsExactly("a");
+  }
+
+  private void limitProducerCount(long producerCount) {
+    fixture.restartWithLimit(MemoryUse.SEQUENCES, producerCount * StateAccount.SEQUENCE_BYTES);
+  }
+
+  /** Returns how many of twice {@link #PRODUCER_COUNT} new producers commit a write. */
+  private long admitProducers(int firstProducerId) {
+    int admittedCount = 0;
+    for (int index = 0; index < 2 * PRODUCER_COUNT; index++) {
+      ScriptedProducer newProducer = new ScriptedProducer(fixture, firstProducerId + index, 1);
+      Write write = newProducer.createWrite("new");
+      ErrorCode error = newProducer.sendAndWait(write).error();
+      if (error == ErrorCode.NONE) {
+        fixture.shard.pushOutcome(write.transactionId(), true);
+        admittedCount++;
+      } else {
+        assertThat(error).isEqualTo(ErrorCode.OVERLOADED);
+      }
+    }
+    return admittedCount;
+  }
+}
