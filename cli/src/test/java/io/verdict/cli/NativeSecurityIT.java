@@ -173,17 +173,51 @@ class NativeSecurityIT {
       producer.sendRecord(deniedWrite, new ProducerRecord<>("audit", "value"));
       assertThat(producer.commitTransaction(deniedWrite))
           .isInstanceOfSatisfying(
-              Aborted.class, aborted -> assertThat(aborted.detail()).contains("NOT_AUTHORIZED"));
+              Aborted.class,
+              aborted ->
+                  assertThat(aborted.detail())
+                      .contains("NOT_AUTHORIZED", "write on topic 'audit'"));
+      assertThat(deniedWrite.hasDeniedWrite()).isTrue();
 
       // The denied client cannot tell whether another producer has committed the key.
       assertThat(producer.commitRecords("refund-1", ORDER))
           .isInstanceOfSatisfying(
-              Unknown.class, unknown -> assertThat(unknown.detail()).contains("NOT_AUTHORIZED"));
+              Unknown.class,
+              unknown ->
+                  assertThat(unknown.detail())
+                      .contains("NOT_AUTHORIZED", "write on key 'refund-1'"));
       assertThat(admin.lookupKey("refund-1").state()).isEqualTo(KeyState.NOT_FOUND);
     }
     Map<String, Object> foreignId = new HashMap<>(checkout);
     foreignId.put("transactional.id", "refunds-1");
     assertDenied(() -> openProducer(foreignId));
+  }
+
+  /** The claims of an at-most-once consumer are such commits. */
+  @Test
+  void commitsAKeyWithoutAnyPermissionOnATopic() throws IOException {
+    try (var producer =
+        openProducer(secure.createUser("payments", "--operation write --key charge: --prefix"))) {
+      assertThat(producer.commitTransaction(producer.beginTransaction("charge:1")))
+          .isInstanceOf(Committed.class);
+    }
+  }
+
+  @Test
+  void namesTheMissingPermission() throws IOException {
+    Map<String, Object> reader =
+        secure.createUser("order-reader", "--operation read --topic orders");
+    assertThatThrownBy(() -> openProducer(reader))
+        .hasMessageContaining("write on any topic or key");
+    try (VerdictAdmin admin = VerdictAdmin.open(reader)) {
+      assertThatThrownBy(() -> admin.lookupKey("order-1"))
+          .hasMessageContaining("describe on key 'order-1'");
+      assertThatThrownBy(() -> admin.resolveKey("order-1"))
+          .hasMessageContaining("resolve on key 'order-1'");
+    }
+    reader.put("transactional.id", "refunds-1");
+    assertThatThrownBy(() -> openProducer(reader))
+        .hasMessageContaining("write on transactional id 'refunds-1'");
   }
 
   @Test

@@ -56,6 +56,11 @@ public final class Transaction {
     return state.hasRejectedRecord();
   }
 
+  /** Returns whether a record was refused because no ACL allows writing to its topic. */
+  public boolean hasDeniedWrite() {
+    return state.hasDeniedWrite();
+  }
+
   /**
    * Returns whether a flush waits, or waited at the abort, for a topic or partition that the
    * client's metadata lacks. Its records are rejected only after the metadata timeout.

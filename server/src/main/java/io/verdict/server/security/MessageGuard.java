@@ -315,7 +315,9 @@ public final class MessageGuard {
       return authorizer.authorizeRequest(
           principal, WRITE, TRANSACTIONAL_ID, open.transactionalId());
     }
+    // A transaction may commit only a key, as the claims of AtMostOnceConsumer do.
     return authorizer.isAllowedOnAny(principal, WRITE, TOPIC)
+            || authorizer.isAllowedOnAny(principal, WRITE, IDEMPOTENCY_KEY)
         ? ErrorCode.NONE
         : authorizer.denyRequest(principal, WRITE, TOPIC, "*");
   }

@@ -3,6 +3,7 @@ package io.verdict.client.internal.admin;
 import io.verdict.client.VerdictException;
 import io.verdict.client.internal.ClientConfig;
 import io.verdict.client.internal.Decisions;
+import io.verdict.client.internal.MissingPermissions;
 import io.verdict.client.internal.routing.RunWitness;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterClient;
@@ -330,7 +331,7 @@ public final class AdminSession implements ConnectionHandler, ClusterView.Listen
   private static String describeError(ErrorCode error, RequestTable.Request<Target> request) {
     return switch (error) {
       case EXPIRED -> Decisions.EXPIRED_DETAIL;
-      case NOT_AUTHORIZED -> "No ACL allows this principal to make the request (NOT_AUTHORIZED)";
+      case NOT_AUTHORIZED -> MissingPermissions.describeRequest(request.message);
       case OUTCOME_LOST -> Decisions.LOST_DETAIL;
       default -> "The request was rejected by " + describeTarget(request) + ": " + error;
     };

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.verdict.client.VerdictException;
 import io.verdict.client.internal.ClientConfig;
 import io.verdict.client.internal.Decisions;
+import io.verdict.client.internal.MissingPermissions;
 import io.verdict.client.internal.routing.GatewayClient;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A producer's life cycle and event dispatch. Confined to the event loop. */
 public final class ProducerSession implements GatewayClient.Listener {
@@ -41,6 +43,7 @@ public final class ProducerSession implements GatewayClient.Listener {
   /** Of the controllers and brokers. Any thread may read it. */
   public volatile List<Address> nodeAddresses = List.of();
 
+  private final @Nullable String transactionalId;
   private final EventLoop loop;
   private final GatewayClient cluster;
   private final int shardCount;
@@ -64,6 +67,7 @@ public final class ProducerSession implements GatewayClient.Listener {
     this.cluster = cluster;
     this.opened = opened;
     shardCount = description.shardCount();
+    transactionalId = config.getTransactionalId();
     registry = new TransactionRegistry(loop, config, description.clusterId(), shardCount);
     epochManager =
         new ProducerEpochManager(
@@ -196,9 +200,12 @@ public final class ProducerSession implements GatewayClient.Listener {
       opened.completeExceptionally(
           new VerdictException(
               error,
-              error == ErrorCode.PRODUCER_FENCED
-                  ? "Another producer opened the same transactional.id at the same time"
-                  : "The cluster refused to open the producer: " + error,
+              switch (error) {
+                case PRODUCER_FENCED ->
+                    "Another producer opened the same transactional.id at the same time";
+                case NOT_AUTHORIZED -> MissingPermissions.describeOpen(transactionalId);
+                default -> "The cluster refused to open the producer: " + error;
+              },
               registry.clusterId));
       return;
     }

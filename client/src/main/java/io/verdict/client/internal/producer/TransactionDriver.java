@@ -10,6 +10,7 @@ import io.verdict.client.RefusedException;
 import io.verdict.client.TransactionAbortedException;
 import io.verdict.client.Unknown;
 import io.verdict.client.internal.Decisions;
+import io.verdict.client.internal.MissingPermissions;
 import io.verdict.client.internal.routing.GatewayClient;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.RetryScheduler;
@@ -161,7 +162,10 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
         decisions.sendAbort(transaction, AbortReason.WRITE_FAILED);
       }
       CommitCall call = transaction.getCommitCall();
-      if (call != null) {
+      String key = transaction.idempotencyKey;
+      if (call != null && key != null && status.error() == ErrorCode.NOT_AUTHORIZED) {
+        call.expireCall(Unknown.Reason.REJECTED, MissingPermissions.describeKeyCommit(key));
+      } else if (call != null) {
         call.expireWithError(status.error());
       }
       if (status.error() == ErrorCode.UNKNOWN_PRODUCER) {
@@ -239,6 +243,11 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
       case WRITE_REJECTED -> abortTransaction(transaction, AbortReason.WRITE_FAILED, detail);
       case NO_QUORUM -> failWrite(transaction, Unknown.Reason.NO_QUORUM, detail);
       case DISK_FULL -> failWrite(transaction, Unknown.Reason.DISK_FULL, detail);
+      case NOT_AUTHORIZED -> {
+        transaction.hasDeniedWrite = true;
+        failWrite(
+            transaction, Unknown.Reason.REJECTED, MissingPermissions.describeWrite(write.topic));
+      }
       case LIMIT_EXCEEDED ->
           failWrite(
               transaction,

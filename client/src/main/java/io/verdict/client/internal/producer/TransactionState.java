@@ -48,6 +48,7 @@ public final class TransactionState {
   public volatile boolean hasRejectedRecord;
 
   volatile boolean hasMissingPartition;
+  volatile boolean hasDeniedWrite;
 
   private final TransactionHandle handle;
   private List<SerializedRecord> buffer = List.of();
@@ -99,6 +100,10 @@ public final class TransactionState {
 
   public boolean hasRejectedRecord() {
     return hasRejectedRecord;
+  }
+
+  public boolean hasDeniedWrite() {
+    return hasDeniedWrite;
   }
 
   public boolean hasMissingPartition() {
