@@ -27,10 +27,13 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TransactionAbortableException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @SuppressWarnings("FutureReturnValueIgnored")
 class VerdictKafkaProducerIT {
@@ -129,6 +132,21 @@ class VerdictKafkaProducerIT {
       producer.abortTransaction(transaction);
       assertThat(flush).failsWithin(StockClients.TIMEOUT);
       assertThat(transaction.hasMissingPartition()).isTrue();
+    }
+  }
+
+  /** With the short timeout, the commit ends before the client has rejected the record. */
+  @ParameterizedTest
+  @ValueSource(ints = {3_000, 60_000})
+  void namesAMissingTopicAsTheCauseOfAnAbort(int maxBlockMillis) {
+    try (var producer = openProducer("missing-topic", maxBlockMillis)) {
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("absent", "value"));
+      assertThatThrownBy(producer::commitTransaction)
+          .isInstanceOf(TransactionAbortableException.class)
+          .cause()
+          .isInstanceOf(UnknownTopicOrPartitionException.class)
+          .hasMessageContaining("absent");
     }
   }
 

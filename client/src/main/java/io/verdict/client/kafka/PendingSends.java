@@ -9,8 +9,10 @@ import io.verdict.protocol.transaction.AbortReason;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -26,7 +28,9 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TransactionAbortableException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +72,7 @@ final class PendingSends {
   private CompletableFuture<Void> sendBuffered = CompletableFuture.completedFuture(null);
 
   private final Deque<Send> sends = new ArrayDeque<>();
+  private final Set<String> topics = new LinkedHashSet<>();
   private volatile boolean isWriteUnacknowledged;
   private int recordCount;
   private long payloadBytes;
@@ -134,10 +139,21 @@ final class PendingSends {
       return new org.apache.kafka.common.errors.TransactionAbortedException(message);
     }
     KafkaException exception = new TransactionAbortableException(message);
-    if (transaction.hasRejectedRecord()) {
-      exception.initCause(new InvalidRecordException(aborted.detail()));
-    }
+    exception.initCause(findRejection(aborted.detail()));
     return exception;
+  }
+
+  /** Returns the cause of a failure that a retry of the same records would repeat, or null. */
+  synchronized @Nullable KafkaException findRejection(String detail) {
+    if (transaction.hasMissingPartition()) {
+      return new UnknownTopicOrPartitionException(
+          "One of the topics %s does not exist, lacks a record's partition, or has no ACL for this principal"
+              .formatted(topics));
+    }
+    if (transaction.hasDeniedWrite()) {
+      return new TopicAuthorizationException("No ACL allows write on one of the topics " + topics);
+    }
+    return transaction.hasRejectedRecord() ? new InvalidRecordException(detail) : null;
   }
 
   /** Requires that {@code record} has a timestamp. */
@@ -288,6 +304,7 @@ final class PendingSends {
     Send send = new Send(recordCount++, record, callback, new CompletableFuture<>());
     payloadBytes += estimateEncodedBytes(record);
     sends.add(send);
+    topics.add(record.topic());
     lastSend = send;
     if (flushTimer == null && !isSealed) {
       flushTimer = scheduler.schedule(this::writeRecords, lingerMillis, TimeUnit.MILLISECONDS);

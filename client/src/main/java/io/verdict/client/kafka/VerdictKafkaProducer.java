@@ -21,6 +21,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
@@ -346,6 +347,15 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
    */
   protected final BooleanSupplier trackUnconfirmedWrite() {
     return getCurrentTransaction().sends()::hasUnconfirmedWrite;
+  }
+
+  /**
+   * Returns a supplier of the cause that a retry of the current transaction's records would meet
+   * again, such as a missing topic, or of null. An abort does not change its result.
+   */
+  protected final Supplier<@Nullable KafkaException> trackRejection() {
+    PendingSends sends = getCurrentTransaction().sends();
+    return () -> sends.findRejection("A record was refused");
   }
 
   private FinalOutcome resolveOutcome(CurrentTransaction ending, Outcome outcome, long startNanos) {

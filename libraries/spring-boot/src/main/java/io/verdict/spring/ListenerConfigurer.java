@@ -1,41 +1,65 @@
 package io.verdict.spring;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collection;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.context.ApplicationListener;
 import org.springframework.context.SmartLifecycle;
 import org.springframework.kafka.config.AbstractKafkaListenerContainerFactory;
 import org.springframework.kafka.config.ContainerCustomizer;
 import org.springframework.kafka.config.KafkaListenerEndpointRegistry;
+import org.springframework.kafka.core.ProducerFactory;
+import org.springframework.kafka.event.ConsumerStartingEvent;
 import org.springframework.kafka.listener.AbstractMessageListenerContainer;
+import org.springframework.kafka.listener.ConcurrentMessageListenerContainer;
 import org.springframework.kafka.listener.MessageListenerContainer;
+import org.springframework.kafka.retrytopic.ListenerContainerFactoryConfigurer;
+import org.springframework.kafka.retrytopic.RetryTopicConfigurer;
 
-/** Keeps the application's listener containers from skipping records during an outage. */
-final class ListenerConfigurer implements BeanPostProcessor, SmartLifecycle {
+/**
+ * Installs {@link VerdictErrorHandler} in the application's containers, and refuses the unsafe
+ * ones. A refusal precedes the first poll: in a listener call, it would count as an attempt.
+ */
+final class ListenerConfigurer
+    implements BeanPostProcessor, SmartLifecycle, ApplicationListener<ConsumerStartingEvent> {
   private final ListableBeanFactory beans;
+  private final Set<String> unmanagedIds;
 
-  ListenerConfigurer(ListableBeanFactory beans) {
+  /** Until then, another bean may still correct an unsafe container. */
+  private volatile boolean isContextStarted;
+
+  ListenerConfigurer(ListableBeanFactory beans, Set<String> unmanagedIds) {
     this.beans = beans;
+    this.unmanagedIds = unmanagedIds;
   }
 
   @Override
   public Object postProcessAfterInitialization(Object bean, String beanName) {
     if (bean instanceof AbstractKafkaListenerContainerFactory<?, ?, ?> factory) {
       configureFactory(factory);
+    } else if (bean instanceof RetryTopicConfigurer retryTopics) {
+      configureRetryTopics(retryTopics);
     } else if (bean instanceof MessageListenerContainer container) {
       configureContainer(container);
     }
     return bean;
   }
 
-  /** Covers containers and factories that another bean has reconfigured. */
+  /** Also covers containers and factories that another bean has reconfigured. */
   @Override
   public void start() {
+    isContextStarted = true;
     for (var registry : listSingletons(KafkaListenerEndpointRegistry.class)) {
-      registry.getListenerContainers().forEach(ListenerConfigurer::configureContainer);
+      registry.getListenerContainers().forEach(this::configureContainer);
     }
-    listSingletons(MessageListenerContainer.class).forEach(ListenerConfigurer::configureContainer);
+    listSingletons(MessageListenerContainer.class).forEach(this::configureContainer);
   }
 
   @Override
@@ -52,28 +76,68 @@ final class ListenerConfigurer implements BeanPostProcessor, SmartLifecycle {
     return Integer.MIN_VALUE;
   }
 
+  /**
+   * Covers a container that the application has changed since, and whose handlers are now fixed.
+   */
+  @Override
+  public void onApplicationEvent(ConsumerStartingEvent event) {
+    if (!(event.getContainer(Object.class)
+            instanceof AbstractMessageListenerContainer<?, ?> container)
+        || isUnmanaged(container)) {
+      return;
+    }
+    Optional<String> defect = ListenerForms.findDefect(container);
+    if (defect.isEmpty() && !VerdictErrorHandler.isInstalled(container)) {
+      defect =
+          Optional.of(
+              ListenerForms.describeDefect(
+                  container,
+                  "its error handling counts an outage as a record's attempts. Call"
+                      + " VerdictErrorHandler.installHandler before the container's start"));
+    }
+    if (defect.isPresent() && hasTransactionalFactory()) {
+      ExternalFailures.stopContainer(container, defect.get(), /* cause= */ null);
+    }
+  }
+
+  private void configureContainer(MessageListenerContainer candidate) {
+    if (!(candidate instanceof AbstractMessageListenerContainer<?, ?> container)
+        || isUnmanaged(container)) {
+      return;
+    }
+    if (container.getContainerProperties().getMessageListener() == null) {
+      // The application has yet to configure the container.
+      VerdictErrorHandler.installRollbackHandler(container);
+    } else if (ListenerForms.findDefect(container).isEmpty()
+        || (isContextStarted && hasTransactionalFactory())) {
+      VerdictErrorHandler.installHandler(container);
+    }
+  }
+
+  /** The containers of a listener's retry topics have its id as their main id. */
+  private boolean isUnmanaged(MessageListenerContainer container) {
+    return Stream.of(container.getListenerId(), container.getMainListenerId())
+        .anyMatch(id -> id != null && unmanagedIds.contains(id));
+  }
+
+  private boolean hasTransactionalFactory() {
+    return listSingletons(ProducerFactory.class).stream()
+        .anyMatch(
+            factory -> factory instanceof VerdictProducerFactory && factory.transactionCapable());
+  }
+
   private <T> Collection<T> listSingletons(Class<T> type) {
     return beans
         .getBeansOfType(type, /* includeNonSingletons= */ false, /* allowEagerInit= */ false)
         .values();
   }
 
-  private static void configureContainer(MessageListenerContainer container) {
-    // Without a listener, the application has yet to configure the container.
-    if (container instanceof AbstractMessageListenerContainer<?, ?> configurable
-        && container.getContainerProperties().getMessageListener() != null) {
-      VerdictErrorHandler.installHandler(configurable);
-    }
-  }
-
-  private static <C extends AbstractMessageListenerContainer<K, V>, K, V> void configureFactory(
+  private <C extends AbstractMessageListenerContainer<K, V>, K, V> void configureFactory(
       AbstractKafkaListenerContainerFactory<C, K, V> factory) {
-    DirectFieldAccessor fields = new DirectFieldAccessor(factory);
-    if (fields.getPropertyValue("afterRollbackProcessor") == null) {
-      factory.setAfterRollbackProcessor(new VerdictAfterRollbackProcessor<Object, Object>());
-    }
     @SuppressWarnings("unchecked")
-    var customizer = (ContainerCustomizer<K, V, C>) fields.getPropertyValue("containerCustomizer");
+    var customizer =
+        (ContainerCustomizer<K, V, C>)
+            new DirectFieldAccessor(factory).getPropertyValue("containerCustomizer");
     factory.setContainerCustomizer(
         container -> {
           if (customizer != null) {
@@ -81,5 +145,19 @@ final class ListenerConfigurer implements BeanPostProcessor, SmartLifecycle {
           }
           configureContainer(container);
         });
+  }
+
+  /** Retry topics replace the error handler after the factory's customizer has run. */
+  private void configureRetryTopics(RetryTopicConfigurer retryTopics) {
+    var configurer =
+        (ListenerContainerFactoryConfigurer)
+            requireNonNull(
+                new DirectFieldAccessor(retryTopics)
+                    .getPropertyValue("listenerContainerFactoryConfigurer"));
+    @SuppressWarnings("unchecked")
+    var customizer =
+        (Consumer<ConcurrentMessageListenerContainer<?, ?>>)
+            new DirectFieldAccessor(configurer).getPropertyValue("containerCustomizer");
+    configurer.setContainerCustomizer(requireNonNull(customizer).andThen(this::configureContainer));
   }
 }

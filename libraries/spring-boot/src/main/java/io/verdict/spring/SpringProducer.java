@@ -43,12 +43,11 @@ final class SpringProducer<K, V> extends VerdictKafkaProducer<K, V> {
   public void beginTransaction() {
     super.beginTransaction();
     hasConsumerOffsets = false;
-    ListenerCall.getCurrentCall().hasBegunTransaction = true;
   }
 
   @Override
   public Future<RecordMetadata> send(ProducerRecord<K, V> record, @Nullable Callback callback) {
-    ListenerCall.getCurrentCall().hasUnconfirmedWrite = trackUnconfirmedWrite();
+    LatestSend.setCurrent(new LatestSend(trackUnconfirmedWrite(), trackRejection()));
     return super.send(record, callback);
   }
 
@@ -62,10 +61,9 @@ final class SpringProducer<K, V> extends VerdictKafkaProducer<K, V> {
   @Override
   public void commitTransaction() {
     // From here on, the commit's outcome classifies a failure.
-    ListenerCall.getCurrentCall().hasUnconfirmedWrite = () -> false;
+    LatestSend.takeCurrent();
     try {
       super.commitTransaction();
-      ListenerCall.getCurrentCall().hasCommittedTransaction = true;
     } catch (CommitInDoubtException inDoubt) {
       throw new TransactionInDoubtException(inDoubt);
     } catch (ProducerFencedException fenced) {

@@ -8,6 +8,7 @@ import io.verdict.client.VerdictProducer;
 import io.verdict.client.kafka.KafkaProperties;
 import io.verdict.client.metrics.MeteredProducer;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.beans.factory.ObjectProvider;
@@ -16,9 +17,12 @@ import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
+import org.springframework.boot.context.properties.bind.Bindable;
+import org.springframework.boot.context.properties.bind.Binder;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.context.annotation.Lazy;
+import org.springframework.core.env.Environment;
 import org.springframework.kafka.core.DefaultKafkaProducerFactory;
 import org.springframework.kafka.core.ProducerFactory;
 
@@ -52,8 +56,13 @@ public class VerdictAutoConfiguration {
 
   /** A bean would reach only the container factories that Spring Boot configures. */
   @Bean
-  static ListenerConfigurer createVerdictRollbackPostProcessor(ListableBeanFactory beans) {
-    return new ListenerConfigurer(beans);
+  static ListenerConfigurer createVerdictListenerConfigurer(
+      ListableBeanFactory beans, Environment environment) {
+    return new ListenerConfigurer(
+        beans,
+        Binder.get(environment)
+            .bind(ListenerForms.UNMANAGED_PROPERTY, Bindable.setOf(String.class))
+            .orElse(Set.of()));
   }
 
   @Bean("verdictProducer")

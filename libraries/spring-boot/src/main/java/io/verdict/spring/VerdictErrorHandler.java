@@ -1,68 +1,69 @@
 package io.verdict.spring;
 
-import static io.verdict.spring.ClusterFailures.isClusterFailure;
-
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
 import org.springframework.kafka.KafkaException;
 import org.springframework.kafka.listener.AbstractMessageListenerContainer;
-import org.springframework.kafka.listener.BatchMessageListener;
 import org.springframework.kafka.listener.CommonErrorHandler;
-import org.springframework.kafka.listener.ContainerProperties;
-import org.springframework.kafka.listener.ContainerProperties.AckMode;
 import org.springframework.kafka.listener.DefaultErrorHandler;
-import org.springframework.kafka.listener.FailedBatchProcessor;
 import org.springframework.kafka.listener.MessageListenerContainer;
 import org.springframework.kafka.support.TopicPartitionOffset;
-import org.springframework.transaction.CannotCreateTransactionException;
-import org.springframework.util.backoff.FixedBackOff;
 
 /**
- * Redelivers records after the cluster's failures, and passes all others to the container's own
- * error handler. That handler runs before a rollback processor, and would skip or recover a record
- * because of an outage.
+ * Passes only a record's own failures to the container's error handler, which would otherwise skip
+ * or recover a record because of an outage, a missing topic or a missing permission.
  */
 public final class VerdictErrorHandler implements CommonErrorHandler {
-  private final CommonErrorHandler delegate;
-  private final boolean isContainerTransactional;
-  private final BatchProcessor batchProcessor = new BatchProcessor();
+  final CommonErrorHandler delegate;
+  private final MessageListenerContainer owner;
 
-  private VerdictErrorHandler(CommonErrorHandler delegate, boolean isContainerTransactional) {
-    this.isContainerTransactional = isContainerTransactional;
+  private VerdictErrorHandler(CommonErrorHandler delegate, MessageListenerContainer owner) {
     this.delegate = delegate;
+    this.owner = owner;
   }
 
   /**
-   * Wraps the error handler of a configured {@code container} before it starts, and its listener if
-   * that acknowledges asynchronously. Idempotent.
+   * Wraps the error handler and the rollback processor of a configured {@code container} before it
+   * starts. Idempotent.
+   *
+   * @throws IllegalStateException if its listener could skip or repeat records
    */
   public static void installHandler(AbstractMessageListenerContainer<?, ?> container) {
-    ContainerProperties properties = container.getContainerProperties();
-    AttemptListeners.wrapListener(properties);
-    // MANUAL_IMMEDIATE sends an acknowledgment to the transaction, not through the consumer.
-    if (isTransactional(container)
-        && properties.getMessageListener() instanceof BatchMessageListener
-        && properties.getAckMode() != AckMode.MANUAL_IMMEDIATE
-        && AsyncAcknowledgments.usesAsyncAcks(properties)) {
-      ListenerCall.deferBatchAcknowledgments(container);
-    }
+    ListenerForms.findDefect(container)
+        .ifPresent(
+            defect -> {
+              throw new IllegalStateException(defect);
+            });
+    installRollbackHandler(container);
     CommonErrorHandler handler = container.getCommonErrorHandler();
-    if (handler == null && !isTransactional(container)) {
+    if (handler == null && !ListenerForms.isTransactional(container)) {
       handler = new DefaultErrorHandler(); // As the container would choose when it starts.
     }
     if (handler != null && !(handler instanceof VerdictErrorHandler)) {
-      container.setCommonErrorHandler(new VerdictErrorHandler(handler, isTransactional(container)));
-      if (!isTransactional(container)) {
-        ListenerCall.trackBatches(container);
-      } else if (!handler.seeksAfterHandling()) {
-        ListenerCall.trackRecordFailures(container);
-      }
+      container.setCommonErrorHandler(new VerdictErrorHandler(handler, container));
     }
+  }
+
+  static <K, V> void installRollbackHandler(AbstractMessageListenerContainer<K, V> container) {
+    if (!(container.getAfterRollbackProcessor() instanceof RollbackHandler)) {
+      container.setAfterRollbackProcessor(
+          new RollbackHandler<>(container.getAfterRollbackProcessor(), container));
+    }
+  }
+
+  /** Returns whether no handler or processor of {@code container} counts external failures. */
+  static boolean isInstalled(AbstractMessageListenerContainer<?, ?> container) {
+    CommonErrorHandler handler = container.getCommonErrorHandler();
+    if (!ListenerForms.isTransactional(container)) {
+      return handler instanceof VerdictErrorHandler;
+    }
+    Object processor = container.getAfterRollbackProcessor();
+    return processor instanceof RollbackHandler
+        ? handler == null || handler instanceof VerdictErrorHandler
+        : handler == null && processor instanceof VerdictAfterRollbackProcessor;
   }
 
   @Override
@@ -71,35 +72,8 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
       ConsumerRecord<?, ?> record,
       Consumer<?, ?> consumer,
       MessageListenerContainer container) {
-    if (AsyncAcknowledgments.isSupersededFailure(record)) {
-      return true;
-    }
-    if (isClusterFailure(failure)) {
-      if (!AsyncAcknowledgments.isHandlingFailedFuture()) {
-        AsyncAcknowledgments.discardRecords(List.of(record), consumer, container);
-      }
-      ClusterFailures.awaitBackoff(container);
-      return false;
-    }
-    boolean isRecovered = false;
-    try {
-      isRecovered =
-          RecoveryTransactions.runHandler(
-              record,
-              consumer,
-              container,
-              () -> delegate.handleOne(failure, record, consumer, container));
-      return isRecovered;
-    } catch (RuntimeException recoveryFailure) {
-      if (isClusterFailure(recoveryFailure)) {
-        ClusterFailures.awaitBackoff(container);
-      }
-      throw recoveryFailure;
-    } finally {
-      if (!isRecovered) {
-        ListenerCall.getCurrentCall().markRecordsRetained();
-      }
-    }
+    return !ExternalFailures.handleFailure(failure, container)
+        && delegate.handleOne(failure, record, consumer, container);
   }
 
   @Override
@@ -108,71 +82,17 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
       List<ConsumerRecord<?, ?>> records,
       Consumer<?, ?> consumer,
       MessageListenerContainer container) {
-    if (!records.isEmpty() && AsyncAcknowledgments.isSupersededFailure(records.get(0))) {
-      // After a normal return, Spring Kafka 4.2 can seek past the record as if it were recovered.
-      throw new KafkaException(
-          "The future of a superseded delivery failed", KafkaException.Level.WARN, failure);
+    if (ListenerForms.isTransactional(container)) {
+      // The container has drained its poll into records, and gives its processor only the first.
+      ExternalFailures.seekToRecords(records.subList(1, records.size()), consumer);
+      throw new RollbackRequest(failure);
     }
-    if (isClusterFailure(failure)) {
-      throw redeliverRecords(failure, records, consumer, container);
+    if (ExternalFailures.handleFailure(failure, container)) {
+      ExternalFailures.seekToRecords(records, consumer);
+      // After a normal return, the container would commit the record's offset.
+      throw new KafkaException("The record is redelivered", KafkaException.Level.WARN, failure);
     }
-    if (records.isEmpty()) {
-      delegate.handleRemaining(failure, records, consumer, container);
-      return;
-    }
-    try {
-      RecoveryTransactions.runHandler(
-          records.get(0),
-          consumer,
-          container,
-          () -> {
-            delegate.handleRemaining(failure, records, consumer, container);
-            return true;
-          });
-    } catch (CannotCreateTransactionException refusal) {
-      throw redeliverRecords(refusal, records, consumer, container);
-    }
-  }
-
-  @Override
-  public void handleBatch(
-      Exception failure,
-      ConsumerRecords<?, ?> records,
-      Consumer<?, ?> consumer,
-      MessageListenerContainer container,
-      Runnable invokeListener) {
-    if (!isClusterFailure(failure)) {
-      try {
-        delegate.handleBatch(failure, records, consumer, container, guardListener(invokeListener));
-      } catch (RetryAbandonment abandonment) {
-        handleBatch(abandonment.failure, records, consumer, container, invokeListener);
-      }
-    } else if (isTransactional(container) || isFirstTransactionAborted()) {
-      throw redeliverRecords(failure, records, consumer, container);
-    } else {
-      AsyncAcknowledgments.discardRecords(records, consumer, container);
-      batchProcessor.redeliverFromFailedRecord(failure, records, consumer, container);
-    }
-  }
-
-  @Override
-  public <K, V> ConsumerRecords<K, V> handleBatchAndReturnRemaining(
-      Exception failure,
-      ConsumerRecords<?, ?> records,
-      Consumer<?, ?> consumer,
-      MessageListenerContainer container,
-      Runnable invokeListener) {
-    if (isClusterFailure(failure)) {
-      handleBatch(failure, records, consumer, container, invokeListener);
-      return ConsumerRecords.empty();
-    }
-    try {
-      return delegate.handleBatchAndReturnRemaining(
-          failure, records, consumer, container, guardListener(invokeListener));
-    } catch (RetryAbandonment abandonment) {
-      return handleBatchAndReturnRemaining(
-          abandonment.failure, records, consumer, container, invokeListener);
-    }
+    delegate.handleRemaining(failure, records, consumer, container);
   }
 
   @Override
@@ -184,11 +104,10 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
     delegate.handleOtherException(failure, consumer, container, batchListener);
   }
 
-  /** A rollback seeks, so records that the container also retained would be processed twice. */
+  /** The container ignores an exception of {@link #handleOne}, and would commit. */
   @Override
   public boolean seeksAfterHandling() {
-    return (isContainerTransactional && ListenerCall.getCurrentCall().hasClusterFailure)
-        || delegate.seeksAfterHandling();
+    return ListenerForms.isTransactional(owner) || delegate.seeksAfterHandling();
   }
 
   @Override
@@ -203,7 +122,6 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
 
   @Override
   public void clearThreadState() {
-    batchProcessor.clearThreadState();
     delegate.clearThreadState();
   }
 
@@ -223,90 +141,15 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
     delegate.onPartitionsAssigned(consumer, partitions, publishPause);
   }
 
-  @SuppressWarnings({"deprecation", "removal"}) // The container still reads both properties.
-  private static boolean isTransactional(MessageListenerContainer container) {
-    ContainerProperties properties = container.getContainerProperties();
-    return properties.getKafkaAwareTransactionManager() != null
-        || properties.getTransactionManager() != null;
-  }
-
-  /** Returns the exception that keeps the container from committing the records' offsets. */
-  private static KafkaException redeliverRecords(
-      Exception failure,
-      Iterable<? extends ConsumerRecord<?, ?>> records,
-      Consumer<?, ?> consumer,
-      MessageListenerContainer container) {
-    if (!AsyncAcknowledgments.isHandlingFailedFuture()) {
-      AsyncAcknowledgments.discardRecords(records, consumer, container);
-      ClusterFailures.redeliverRecords(records, consumer, container);
-    } else if (!AsyncAcknowledgments.isRedelivered(records.iterator().next(), consumer)) {
-      ClusterFailures.redeliverRecords(records, consumer, container);
-    }
-    return new KafkaException(
-        "The cluster refused or aborted a transaction, so its input is redelivered",
-        KafkaException.Level.WARN,
-        failure);
-  }
-
-  /** If so, the rollback has also undone the records before one that the listener names. */
-  private static boolean isFirstTransactionAborted() {
-    ListenerCall call = ListenerCall.getCurrentCall();
-    return call.hasBegunTransaction && !call.hasCommittedTransaction;
-  }
-
-  private static Runnable guardListener(Runnable invokeListener) {
-    return () -> {
-      try {
-        invokeListener.run();
-      } catch (RuntimeException failure) {
-        if (isClusterFailure(failure)) {
-          throw new RetryAbandonment(failure);
-        }
-        throw failure;
-      }
-    };
-  }
-
-  /**
-   * Ends the delegate's repetitions of a batch, which count every {@link Exception} as an attempt.
-   */
-  private static final class RetryAbandonment extends Error {
+  /** Rolls back the container's transaction, and leaves the failure to {@link RollbackHandler}. */
+  static final class RollbackRequest extends KafkaException {
     private static final long serialVersionUID = 1;
 
-    private final RuntimeException failure;
+    final Exception failure;
 
-    RetryAbandonment(RuntimeException failure) {
-      super(failure);
+    RollbackRequest(Exception failure) {
+      super("The listener failed", Level.DEBUG, failure);
       this.failure = failure;
-    }
-  }
-
-  /** Does not repeat the records before the one that a listener's exception names, if any. */
-  private static final class BatchProcessor extends FailedBatchProcessor {
-    BatchProcessor() {
-      super(
-          null,
-          new FixedBackOff(ClusterFailures.RETRY_BACKOFF_MILLIS, FixedBackOff.UNLIMITED_ATTEMPTS),
-          new CommonErrorHandler() {
-            @Override
-            public void handleBatch(
-                Exception failure,
-                ConsumerRecords<?, ?> records,
-                Consumer<?, ?> consumer,
-                MessageListenerContainer container,
-                Runnable invokeListener) {
-              throw redeliverRecords(failure, records, consumer, container);
-            }
-          });
-      setClassifications(Map.of(), true); // No wrapping exception prevents a retry.
-    }
-
-    void redeliverFromFailedRecord(
-        Exception failure,
-        ConsumerRecords<?, ?> records,
-        Consumer<?, ?> consumer,
-        MessageListenerContainer container) {
-      doHandle(failure, records, consumer, container, () -> {});
     }
   }
 }

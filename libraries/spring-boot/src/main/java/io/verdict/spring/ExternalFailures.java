@@ -1,0 +1,115 @@
+package io.verdict.spring;
+
+import io.verdict.client.RefusedException;
+import io.verdict.client.VerdictException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.TransactionAbortableException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
+import org.springframework.core.log.LogAccessor;
+import org.springframework.kafka.listener.ListenerUtils;
+import org.springframework.kafka.listener.MessageListenerContainer;
+import org.springframework.kafka.listener.SeekUtils;
+import org.springframework.transaction.CannotCreateTransactionException;
+
+/**
+ * Outages, missing topics and missing permissions. They fail every record alike, so counting them
+ * as a record's attempts would skip all input.
+ */
+final class ExternalFailures {
+  private static final long RETRY_BACKOFF_MILLIS = 200;
+  private static final LogAccessor LOGGER = new LogAccessor(ExternalFailures.class);
+
+  private ExternalFailures() {}
+
+  /**
+   * Returns false if {@code failure} counts as an attempt of its record. Otherwise this has waited
+   * for a backoff or stopped {@code container}, and the caller must have the record redelivered.
+   */
+  static boolean handleFailure(Exception failure, MessageListenerContainer container) {
+    LatestSend send = LatestSend.takeCurrent();
+    Throwable configurationError =
+        Stream.concat(streamCauses(failure), streamCauses(send.rejection().get()))
+            .filter(ExternalFailures::isConfigurationError)
+            .findFirst()
+            .orElse(null);
+    if (configurationError != null) {
+      stopContainer(
+          container,
+          "Listener '%s' cannot write its output: %s. Correct the topic or the permission, and"
+                  .formatted(container.getListenerId(), configurationError.getMessage())
+              + " start the container again; it continues with the failed record",
+          failure);
+      return true;
+    }
+    if (!isOutage(failure, send, ListenerForms.isTransactional(container))) {
+      return false;
+    }
+    awaitBackoff(container);
+    return true;
+  }
+
+  /** May be called on a consumer thread, which then polls no more. */
+  static void stopContainer(
+      MessageListenerContainer container, String reason, @Nullable Exception cause) {
+    LOGGER.error(cause, "Stopping the container. " + reason);
+    container.stopAbnormally(() -> {});
+  }
+
+  /** Seeks to the first of {@code records} in each partition. */
+  static void seekToRecords(
+      Iterable<? extends ConsumerRecord<?, ?>> records, Consumer<?, ?> consumer) {
+    List<ConsumerRecord<?, ?>> recordList = new ArrayList<>();
+    records.forEach(recordList::add);
+    SeekUtils.doSeeksToBegin(recordList, consumer, LOGGER);
+  }
+
+  private static boolean isConfigurationError(Throwable cause) {
+    return cause instanceof AuthorizationException
+        || cause instanceof UnknownTopicOrPartitionException
+        || (cause instanceof KafkaException
+            && cause.getCause() instanceof VerdictException refusal
+            && !refusal.isRetriable());
+  }
+
+  private static boolean isOutage(Exception failure, LatestSend send, boolean isTransactional) {
+    if (failure instanceof CannotCreateTransactionException) {
+      return true; // The container has not called the listener.
+    }
+    for (Throwable cause : streamCauses(failure).toList()) {
+      if (cause instanceof TransactionAbortableException) {
+        return !(cause.getCause() instanceof InvalidRecordException);
+      }
+      if (cause instanceof RefusedException
+          || cause instanceof ProducerFencedException
+          || (cause instanceof KafkaException && cause.getCause() instanceof VerdictException)
+          || (cause instanceof org.apache.kafka.common.errors.TimeoutException && isTransactional)
+          || (cause instanceof TimeoutException && send.hasUnconfirmedWrite().getAsBoolean())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Stream<Throwable> streamCauses(@Nullable Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause);
+  }
+
+  private static void awaitBackoff(MessageListenerContainer container) {
+    try {
+      ListenerUtils.conditionalSleep(container::isRunning, RETRY_BACKOFF_MILLIS);
+    } catch (InterruptedException interrupt) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

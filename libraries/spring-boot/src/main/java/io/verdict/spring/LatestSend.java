@@ -1,0 +1,27 @@
+package io.verdict.spring;
+
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of the transaction of a thread's latest send. The timeout of a send's future has no
+ * cause, so only this state tells an outage from a missing topic or the listener's own timeout.
+ */
+record LatestSend(
+    BooleanSupplier hasUnconfirmedWrite, Supplier<@Nullable KafkaException> rejection) {
+  private static final LatestSend NONE = new LatestSend(() -> false, () -> null);
+  private static final ThreadLocal<LatestSend> CURRENT = ThreadLocal.withInitial(() -> NONE);
+
+  static void setCurrent(LatestSend send) {
+    CURRENT.set(send);
+  }
+
+  /** Clears the thread's state, so that one send explains at most one failure. */
+  static LatestSend takeCurrent() {
+    LatestSend send = CURRENT.get();
+    CURRENT.remove();
+    return send;
+  }
+}
