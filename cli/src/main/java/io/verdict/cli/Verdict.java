@@ -34,6 +34,7 @@ import picocli.CommandLine.ScopeType;
       AclCommand.class,
       TransactionCommand.class,
       ConsumeCommand.class,
+      CutoverCommand.class,
       FaultCommand.class,
       BenchCommand.class,
       CheckCommand.class,

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,7 +34,6 @@ import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RecordDeserializationException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -125,9 +123,6 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
     requireValue(consumerProperties, "enable.auto.commit", "false");
     requireValue(consumerProperties, "auto.offset.reset", "earliest", "none");
     Map<String, Object> connection = source.getConnectionProperties();
-    Map<String, Object> storeProperties = new HashMap<>(connection);
-    storeProperties.put("group.id", groupId.toString().strip() + ".completed");
-    storeProperties.computeIfPresent("client.id", (name, clientId) -> clientId + ".completed");
 
     List<AutoCloseable> opened = new ArrayList<>();
     try {
@@ -145,10 +140,7 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
                   UncheckedDeserializer.createDeserializer(consumerProperties, /* isKey= */ true),
                   UncheckedDeserializer.createDeserializer(
                       consumerProperties, /* isKey= */ false))),
-          addResource(
-              opened,
-              new KafkaConsumer<>(
-                  storeProperties, new ByteArrayDeserializer(), new ByteArrayDeserializer())),
+          addResource(opened, OffsetGroups.openRangeStore(connection, groupId.toString())),
           producer,
           admin,
           producer.getClusterId(),
@@ -170,6 +162,7 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
    * @param timeout how long to wait for records
    * @return the number of records that this call finished
    * @throws KafkaException if {@link RecordHandler#reconcileRecord} threw, or Kafka's consumer did
+   * @throws CutoverRequiredException if the group is new to a mirrored topic
    */
   public int processRecords(Duration timeout) {
     if (records.isEmpty()) {

@@ -25,13 +25,15 @@ record CompletedRange(long startOffset, long endOffset, @Nullable Identity ident
               + UUID_PATTERN
               + ") ("
               + UUID_PATTERN
-              + ") (-?\\d{1,10}) (\\p{XDigit}{1,16}))?");
+              + ") (-?\\d{1,10}) (\\p{XDigit}{1,16})(?: (\\d{1,18}))?)?");
 
   /**
    * Tells the range's records from later ones at the same offsets, which a recreated topic, a
    * restore or a recovery causes.
+   *
+   * @param cutoverOffset the topic's records below it are complete even outside the range
    */
-  record Identity(UUID topicId, long maxLeaderEpoch, long maxTimestamp) {
+  record Identity(UUID topicId, long maxLeaderEpoch, long maxTimestamp, long cutoverOffset) {
     boolean matchesRecord(ConsumerRecord<?, ?> record) {
       return record.leaderEpoch().orElse(-1) <= maxLeaderEpoch
           && record.timestamp() <= maxTimestamp;
@@ -39,14 +41,25 @@ record CompletedRange(long startOffset, long endOffset, @Nullable Identity ident
 
     /** Leader epochs rise with the offset, and timestamps need not. */
     Identity appendRecords(long leaderEpoch, long timestamp) {
-      return new Identity(topicId, leaderEpoch, Math.max(maxTimestamp, timestamp));
+      return new Identity(topicId, leaderEpoch, Math.max(maxTimestamp, timestamp), cutoverOffset);
     }
+  }
+
+  /** Returns the empty range with which a group starts after its {@link Cutover}. */
+  static CompletedRange createCutover(UUID topicId, long cutoverOffset) {
+    return new CompletedRange(
+        cutoverOffset,
+        cutoverOffset,
+        new Identity(topicId, -1, ConsumerRecord.NO_TIMESTAMP, cutoverOffset));
   }
 
   /** Returns the range from {@code startOffset} through the last of {@code records}. */
   static CompletedRange coverRecords(
-      UUID topicId, long startOffset, List<? extends ConsumerRecord<?, ?>> records) {
-    Identity identity = new Identity(topicId, -1, ConsumerRecord.NO_TIMESTAMP);
+      UUID topicId,
+      long cutoverOffset,
+      long startOffset,
+      List<? extends ConsumerRecord<?, ?>> records) {
+    Identity identity = new Identity(topicId, -1, ConsumerRecord.NO_TIMESTAMP, cutoverOffset);
     for (ConsumerRecord<?, ?> record : records) {
       // Kafka's consumer reports no leader epoch for a record that it cannot deserialize.
       identity =
@@ -70,7 +83,8 @@ record CompletedRange(long startOffset, long endOffset, @Nullable Identity ident
             : new Identity(
                 UUID.fromString(matcher.group(3)),
                 Long.parseLong(matcher.group(4)),
-                Long.parseUnsignedLong(matcher.group(5), 16));
+                Long.parseUnsignedLong(matcher.group(5), 16),
+                matcher.group(6) == null ? 0 : Long.parseLong(matcher.group(6)));
     return Optional.of(
         new CompletedRange(Long.parseLong(matcher.group(1)), stored.offset(), identity));
   }
@@ -92,11 +106,17 @@ record CompletedRange(long startOffset, long endOffset, @Nullable Identity ident
                 + " "
                 + identity.maxLeaderEpoch()
                 + " "
-                + Long.toHexString(identity.maxTimestamp()));
+                + Long.toHexString(identity.maxTimestamp())
+                // Release 0.3 ignores a range with this field.
+                + (identity.cutoverOffset() == 0 ? "" : " " + identity.cutoverOffset()));
+  }
+
+  long getCutoverOffset() {
+    return identity == null ? 0 : identity.cutoverOffset();
   }
 
   boolean containsOffset(long offset) {
-    return startOffset <= offset && offset < endOffset;
+    return offset < getCutoverOffset() || (startOffset <= offset && offset < endOffset);
   }
 
   /**

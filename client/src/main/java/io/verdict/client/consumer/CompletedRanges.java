@@ -78,6 +78,14 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
         unloaded.isEmpty() ? Map.of() : source.committed(unloaded);
     Map<TopicPartition, OffsetAndMetadata> storedOffsets =
         unloaded.isEmpty() ? Map.of() : store.committed(unloaded);
+    Map<String, UUID> newTopicIds = new HashMap<>();
+    for (TopicPartition partition : unloaded) {
+      if (CompletedRange.decodeRange(clusterId, groupOffsets.get(partition)).isEmpty()
+          && CompletedRange.decodeRange(clusterId, storedOffsets.get(partition)).isEmpty()) {
+        newTopicIds.put(partition.topic(), requireNonNull(currentIds.get(partition)));
+      }
+    }
+    newTopicIds.forEach(new CutoverCheck(source, store, clusterId)::checkTopic);
 
     Map<TopicPartition, List<ConsumerRecord<K, V>>> admitted = new LinkedHashMap<>();
     for (TopicPartition partition : polled.partitions()) {
@@ -153,9 +161,13 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
         (partition, records) -> {
           UUID topicId = requireNonNull(topicIds.get(partition));
           if (topicId.equals(currentIds.get(partition))) {
+            CompletedRange earlier = ranges.get(partition);
             CompletedRange added =
                 CompletedRange.coverRecords(
-                    topicId, requireNonNull(readOffsets.get(partition)), records);
+                    topicId,
+                    earlier == null ? 0 : earlier.getCutoverOffset(),
+                    requireNonNull(readOffsets.get(partition)),
+                    records);
             CompletedRange own = ownRanges.merge(partition, added, CompletedRange::mergeRange);
             OffsetAndMetadata encoded =
                 ranges.merge(partition, own, CompletedRange::mergeRange).encodeRange(clusterId);

@@ -8,6 +8,7 @@ import io.verdict.client.OutcomeProducer;
 import io.verdict.client.TopicDescription;
 import io.verdict.client.Unknown;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.metadata.TimestampedIds;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Limits;
 import java.io.EOFException;
@@ -20,13 +21,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RecordDeserializationException;
@@ -42,6 +47,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class AtMostOnceConsumerTest {
   private static final TopicPartition PARTITION = new TopicPartition("orders", 0);
+  private static final TopicPartition OTHER_PARTITION = new TopicPartition("orders", 1);
 
   private final MockVerdictProducer<String, String> cluster = new MockVerdictProducer<>();
   private final MockConsumer<String, String> rangeStore = new MockConsumer<>("earliest");
@@ -54,12 +60,13 @@ class AtMostOnceConsumerTest {
   private int leaderEpoch = 1;
   private int partitionEpoch = 1;
   private long timestamp = 1;
+  private long otherFirstTimestamp = Long.MAX_VALUE;
   private Executor executor = Runnable::run;
   private Runnable afterCall = () -> {};
 
   @BeforeEach
   void assignRangeStore() {
-    rangeStore.assign(List.of(PARTITION));
+    rangeStore.assign(List.of(PARTITION, OTHER_PARTITION));
   }
 
   @Test
@@ -71,6 +78,99 @@ class AtMostOnceConsumerTest {
     finishPoll(openConsumer(0, "a", "b"));
 
     assertThat(calls).containsExactly("process a", "process b");
+  }
+
+  /** The cluster was founded at 100 s, and the topic was created at 200 s. */
+  @ParameterizedTest
+  @CsvSource({
+    "99999, 200000, true",
+    "190000, 200000, true",
+    "200000, 99999, true",
+    "199000, 200000, false"
+  })
+  void stopsANewGroupIfAnyPartitionIsOlderThanItsTopic(
+      long firstTimestamp, long otherTimestamp, boolean isStopped) {
+    foundCluster(100_000, 200_000);
+    timestamp = firstTimestamp;
+    otherFirstTimestamp = otherTimestamp;
+    AtMostOnceConsumer<String, String> consumer = openConsumer(0, "a");
+
+    if (isStopped) {
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThatThrownBy(() -> finishPoll(consumer))
+            .isInstanceOf(CutoverRequiredException.class)
+            .hasMessageContaining("verdict cutover");
+      }
+    } else {
+      finishPoll(consumer);
+    }
+
+    assertThat(calls).hasSize(isStopped ? 0 : 1);
+  }
+
+  @Test
+  void stopsANewGroupDespiteATranslatedOffset() {
+    foundCluster(100_000, 100_000);
+    AtMostOnceConsumer<String, String> consumer = openConsumer(1, "b");
+    source.commitSync(Map.of(PARTITION, new OffsetAndMetadata(1)));
+
+    assertThatThrownBy(() -> finishPoll(consumer)).isInstanceOf(CutoverRequiredException.class);
+  }
+
+  @Test
+  void requiresNoCutoverInAnUpgradedCluster() {
+    topicId = Optional.of(TimestampedIds.createId(200_000, new Random(2)));
+
+    finishPoll(openConsumer(0, "a"));
+
+    assertThat(calls).containsExactly("process a");
+  }
+
+  @Test
+  void requiresNoCutoverOfAnExistingGroup() {
+    foundCluster(100_000, 100_000);
+    timestamp = 200_000;
+    finishPoll(openConsumer(0, "a"));
+    timestamp = 1;
+
+    finishPoll(openConsumer(1, "b"));
+
+    assertThat(calls).containsExactly("process a", "process b");
+  }
+
+  @Test
+  void processesEveryRecordAfterACutoverAtZero() {
+    foundCluster(100_000, 100_000);
+    declareCutover(0);
+
+    finishPoll(openConsumer(0, "a"));
+
+    assertThat(calls).containsExactly("process a");
+  }
+
+  @Test
+  void replaysNoRecordBeforeTheCutoverEvenAfterASkip() {
+    foundCluster(100_000, 100_000);
+    declareCutover(1);
+    declareCutover(2); // A correction.
+
+    finishPoll(openConsumer(0, "a", "b", "c"));
+    finishPoll(openConsumer(4, "e"));
+    finishPoll(openConsumer(0, "a", "b"));
+
+    assertThat(calls).containsExactly("process c", "process e");
+  }
+
+  @Test
+  void keepsTheCutoverOfAPartitionWithProgress() {
+    foundCluster(100_000, 100_000);
+    declareCutover(1);
+    finishPoll(openConsumer(1, "b"));
+
+    assertThat(declareCutover(3)).containsOnlyKeys(1);
+    finishPoll(openConsumer(2, "c"));
+
+    assertThat(calls).containsExactly("process b", "process c");
   }
 
   @Test
@@ -416,7 +516,7 @@ class AtMostOnceConsumerTest {
   }
 
   private AtMostOnceConsumer<String, String> openConsumer(long startOffset, String... keys) {
-    source = new MockConsumer<>("earliest");
+    source = createGroup();
     var consumer =
         new AtMostOnceConsumer<>(
             source,
@@ -433,6 +533,43 @@ class AtMostOnceConsumerTest {
     source.seek(PARTITION, startOffset);
     addRecords(startOffset, keys);
     return consumer;
+  }
+
+  /** Partition 0 has the records, and partition 1 begins with {@link #otherFirstTimestamp}. */
+  private MockConsumer<String, String> createGroup() {
+    MockConsumer<String, String> group =
+        new MockConsumer<>("earliest") {
+          @Override
+          public synchronized Map<TopicPartition, OffsetAndTimestamp> offsetsForTimes(
+              Map<TopicPartition, Long> timestamps) {
+            return timestamps.keySet().stream()
+                .collect(
+                    Collectors.toMap(
+                        partition -> partition,
+                        partition ->
+                            new OffsetAndTimestamp(
+                                0, partition.equals(PARTITION) ? timestamp : otherFirstTimestamp)));
+          }
+        };
+    group.updatePartitions(
+        "orders",
+        IntStream.range(0, 2)
+            .mapToObj(index -> new PartitionInfo("orders", index, null, null, null))
+            .toList());
+    return group;
+  }
+
+  private Map<Integer, Long> declareCutover(long offset) {
+    MockConsumer<String, String> group = createGroup();
+    group.updateBeginningOffsets(Map.of(PARTITION, 0L, OTHER_PARTITION, 0L));
+    group.updateEndOffsets(Map.of(PARTITION, offset, OTHER_PARTITION, 0L));
+    return Cutover.storeCutover(
+        group, rangeStore, clusterId, "orders", topicId.orElseThrow(), endOffsets -> endOffsets);
+  }
+
+  private void foundCluster(long foundingMillis, long topicCreationMillis) {
+    clusterId = TimestampedIds.createId(foundingMillis, new Random(1));
+    topicId = Optional.of(TimestampedIds.createId(topicCreationMillis, new Random(2)));
   }
 
   private TopicDescription describeTopic(UUID id) {

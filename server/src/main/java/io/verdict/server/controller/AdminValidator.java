@@ -32,7 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
-import java.util.random.RandomGenerator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntCounterMap;
 
@@ -59,11 +59,11 @@ final class AdminValidator {
   }
 
   private final ClusterMetadata metadata;
-  private final RandomGenerator random;
+  private final Supplier<UUID> createTopicId;
 
-  AdminValidator(ClusterMetadata metadata, RandomGenerator random) {
+  AdminValidator(ClusterMetadata metadata, Supplier<UUID> createTopicId) {
     this.metadata = metadata;
-    this.random = random;
+    this.createTopicId = createTopicId;
   }
 
   /** Describes a valid operation for the log. */
@@ -130,7 +130,7 @@ final class AdminValidator {
     checkLimit("topics in the cluster", metadata.getTopics().size() + 1L, MAX_TOPIC_COUNT);
     Map<String, String> configs =
         mergeConfigs(request.name(), Map.of(), List.of(), request.configs());
-    UUID topicId = new UUID(random.nextLong(), random.nextLong());
+    UUID topicId = createTopicId.get();
     return addPartitions(
         new TopicMetadata(topicId, request.name(), new int[0], configs),
         partitionCount,

@@ -20,6 +20,7 @@ import io.verdict.protocol.metadata.MetadataDelta.SetBroker;
 import io.verdict.protocol.metadata.MetadataDelta.SetTopic;
 import io.verdict.protocol.metadata.MetadataImage;
 import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.metadata.TimestampedIds;
 import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
@@ -120,7 +121,9 @@ final class MetadataLeader {
     reassignmentPlanner = new ReassignmentPlanner(image, liveness, partitionStates, config);
     adopter = new ReplicaAdopter(loop, image, liveness, partitionStates);
     conflicts = new AdminConflicts(state.getLastRequestVersion());
-    adminValidator = new AdminValidator(image, loop.getRandom());
+    adminValidator =
+        new AdminValidator(
+            image, () -> TimestampedIds.createId(loop.getWallClockMillis(), loop.getRandom()));
     recovery =
         state.isRecovering() ? new MetadataRecovery(loop, replica, image, liveness, timing) : null;
     requestLeaderScan();

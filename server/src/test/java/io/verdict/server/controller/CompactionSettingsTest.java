@@ -12,7 +12,6 @@ import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.Timing;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,7 +63,7 @@ class CompactionSettingsTest {
                 new MetadataDelta.SetTopic(
                     new TopicMetadata(new UUID(1, 1), name, new int[0], Map.of())))));
     List<MetadataDelta.Change> changes =
-        new AdminValidator(metadata, new Random(1))
+        new AdminValidator(metadata, UUID::randomUUID)
             .createChanges(new ConfigureTopic(name, Map.of(key, value), List.of()));
     return ((MetadataDelta.SetTopic) changes.get(0)).topic().configs();
   }

@@ -25,6 +25,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -40,8 +41,7 @@ class PlacementTest {
 
   private void performOperation(AdminOperation operation) throws AdminValidator.Rejection {
     applyChanges(
-        new AdminValidator(image, new SplittableRandom(image.getVersion()))
-            .createChanges(operation));
+        new AdminValidator(image, () -> new UUID(1, image.getVersion())).createChanges(operation));
   }
 
   private void addBrokers(int count, int rackCount) {

@@ -1,0 +1,148 @@
+package io.verdict.client.consumer;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
+
+import io.verdict.client.VerdictAdmin;
+import io.verdict.client.kafka.KafkaProperties;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Declares which records of a mirrored topic an {@link AtMostOnceConsumer} group has processed on
+ * the source cluster. The group starts at the cutover offsets, and calls no handler for an earlier
+ * record, even in a replay.
+ *
+ * <p>Each method takes a client's connection properties, and returns the declared offsets by
+ * partition. It omits a partition in which the group has passed its cutover, and changes nothing
+ * there. It throws {@link IllegalStateException} while the group has members.
+ */
+public final class Cutover {
+  private Cutover() {}
+
+  /** Declares that the group has processed every record that {@code topic} has now. */
+  public static SortedMap<Integer, Long> declareEndOffsets(
+      Map<?, ?> properties, String groupId, String topic) {
+    return declareCutover(properties, groupId, topic, endOffsets -> endOffsets);
+  }
+
+  /** Declares that the group has processed no record of {@code topic}. */
+  public static SortedMap<Integer, Long> declareNone(
+      Map<?, ?> properties, String groupId, String topic) {
+    return declareCutover(
+        properties,
+        groupId,
+        topic,
+        endOffsets -> {
+          Map<Integer, Long> offsets = new HashMap<>(endOffsets);
+          offsets.replaceAll((partition, endOffset) -> 0L);
+          return offsets;
+        });
+  }
+
+  /**
+   * Declares each partition's first unprocessed offset in this cluster.
+   *
+   * @throws IllegalArgumentException unless {@code offsets} has one for each partition, from 0 to
+   *     its end offset
+   */
+  public static SortedMap<Integer, Long> declareOffsets(
+      Map<?, ?> properties, String groupId, String topic, Map<Integer, Long> offsets) {
+    return declareCutover(
+        properties, groupId, topic, endOffsets -> checkOffsets(topic, offsets, endOffsets));
+  }
+
+  static Set<TopicPartition> listPartitions(Consumer<?, ?> consumer, String topic) {
+    return consumer.partitionsFor(topic).stream()
+        .map(info -> new TopicPartition(topic, info.partition()))
+        .collect(toCollection(HashSet::new));
+  }
+
+  private static SortedMap<Integer, Long> declareCutover(
+      Map<?, ?> properties,
+      String groupId,
+      String topic,
+      UnaryOperator<Map<Integer, Long>> selectOffsets) {
+    Map<String, Object> connection = new KafkaProperties(properties).getConnectionProperties();
+    try (VerdictAdmin admin = VerdictAdmin.open(connection);
+        Consumer<?, ?> group = OffsetGroups.openGroup(connection, groupId);
+        Consumer<?, ?> store = OffsetGroups.openRangeStore(connection, groupId)) {
+      UUID clusterId = admin.describeCluster().clusterId();
+      UUID topicId = admin.describeTopic(topic).topicId();
+      return storeCutover(group, store, clusterId, topic, topicId, selectOffsets);
+    } catch (CommitFailedException failure) {
+      throw new IllegalStateException(
+          "Group '%s' has members. Stop its consumers, and wait until they have left it"
+              .formatted(groupId));
+    }
+  }
+
+  /** {@code selectOffsets} maps the end offsets to the cutover offsets. */
+  static SortedMap<Integer, Long> storeCutover(
+      Consumer<?, ?> group,
+      Consumer<?, ?> store,
+      UUID clusterId,
+      String topic,
+      UUID topicId,
+      UnaryOperator<Map<Integer, Long>> selectOffsets) {
+    Set<TopicPartition> partitions = listPartitions(group, topic);
+    Map<Integer, Long> endOffsets = new TreeMap<>();
+    group.endOffsets(partitions).forEach((key, offset) -> endOffsets.put(key.partition(), offset));
+    SortedMap<Integer, Long> offsets = new TreeMap<>(selectOffsets.apply(endOffsets));
+    // A repeated declaration must not mark a running group's backlog as processed.
+    for (Consumer<?, ?> consumer : List.of(group, store)) {
+      consumer
+          .committed(partitions)
+          .forEach(
+              (partition, stored) ->
+                  CompletedRange.decodeRange(clusterId, stored)
+                      .filter(range -> range.matchesTopic(topicId))
+                      .filter(range -> range.endOffset() > range.getCutoverOffset())
+                      .ifPresent(range -> offsets.remove(partition.partition())));
+    }
+    Map<TopicPartition, Long> startOffsets = group.beginningOffsets(partitions);
+    Map<TopicPartition, OffsetAndMetadata> ranges = new HashMap<>();
+    offsets.forEach(
+        (index, offset) -> {
+          TopicPartition partition = new TopicPartition(topic, index);
+          long cutoverOffset = Math.max(offset, requireNonNull(startOffsets.get(partition)));
+          ranges.put(
+              partition,
+              CompletedRange.createCutover(topicId, cutoverOffset).encodeRange(clusterId));
+        });
+    // The first commit fails if the group has members, and then nothing is declared.
+    group.commitSync(ranges);
+    store.commitSync(ranges);
+    return offsets;
+  }
+
+  private static Map<Integer, Long> checkOffsets(
+      String topic, Map<Integer, Long> offsets, Map<Integer, Long> endOffsets) {
+    if (!offsets.keySet().equals(endOffsets.keySet())) {
+      throw new IllegalArgumentException(
+          "Topic '%s' needs an offset for each of its partitions 0 to %d, but got offsets for %s"
+              .formatted(topic, endOffsets.size() - 1, new TreeMap<>(offsets).keySet()));
+    }
+    offsets.forEach(
+        (partition, offset) -> {
+          long endOffset = requireNonNull(endOffsets.get(partition));
+          if (offset < 0 || offset > endOffset) {
+            throw new IllegalArgumentException(
+                "The offset of %s-%d must be from 0 to its end offset %d, but is %d"
+                    .formatted(topic, partition, endOffset, offset));
+          }
+        });
+    return offsets;
+  }
+}
