@@ -10,7 +10,6 @@ import io.verdict.client.Outcome;
 import io.verdict.client.Transaction;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.message.GatewayMessage.Forward;
-import io.verdict.protocol.net.Versions;
 import io.verdict.testkit.simulator.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,16 +65,14 @@ class GatewayChangeTest {
     return new ProducerRecord<>(topic, 0, null, Topics.createValue(0, 0, 0));
   }
 
-  /** At cluster version 2 a commit has no deadline, so only the gateway's pause check stops it. */
-  @ParameterizedTest
-  @ValueSource(ints = {Versions.V2, Versions.LATEST})
-  void resumedGatewayForwardsNoCommitThatOutlivedItsTimeout(int clusterVersion) {
-    assertDelayedCommitAborts(clusterVersion, /* pauses= */ true);
+  @Test
+  void resumedGatewayForwardsNoCommitThatOutlivedItsTimeout() {
+    assertDelayedCommitAborts(/* pauses= */ true);
   }
 
   @Test
   void commitThatTheNetworkDelayedBeyondItsTimeoutAborts() {
-    assertDelayedCommitAborts(Versions.LATEST, /* pauses= */ false);
+    assertDelayedCommitAborts(/* pauses= */ false);
   }
 
   @Test
@@ -108,10 +105,8 @@ class GatewayChangeTest {
     assertThat(clients.resolveHandle(delayed.getHandle())).isInstanceOf(Aborted.class);
   }
 
-  private void assertDelayedCommitAborts(int clusterVersion, boolean pauses) {
-    Scenario scenario =
-        Scenario.startCluster(
-            Scenario.limitClusterVersion(ClusterPlan.createDefault(3, 6, 1), clusterVersion));
+  private void assertDelayedCommitAborts(boolean pauses) {
+    Scenario scenario = Scenario.startCluster(ClusterPlan.createDefault(3, 6, 1));
     scenario.simulation.setInterceptor(
         (source, target, message) -> {
           gatewayHost = message instanceof Forward ? target : gatewayHost;

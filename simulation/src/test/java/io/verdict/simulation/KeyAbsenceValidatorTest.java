@@ -14,7 +14,6 @@ import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictException;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.server.coordinator.CoordinatorConfig;
@@ -53,10 +52,7 @@ class KeyAbsenceValidatorTest {
   }
 
   private void startCluster(Duration retention, Duration resolveWindow) {
-    startCluster(retention, resolveWindow, Versions.LATEST);
-  }
 
-  private void startCluster(Duration retention, Duration resolveWindow, int clusterVersion) {
     ComponentConfigs defaults = ComponentConfigs.DEFAULT;
     CoordinatorConfig coordinator =
         new CoordinatorConfig(retention, resolveWindow, Duration.ofHours(1), 1_000, 1_000, 1 << 20);
@@ -73,7 +69,7 @@ class KeyAbsenceValidatorTest {
                 defaults.controller(),
                 coordinator,
                 defaults.broker()));
-    scenario = new Scenario(Scenario.limitClusterVersion(plan, clusterVersion));
+    scenario = new Scenario(plan);
     scenario.waitUntilReplicated();
     clients = new OutcomeClients(scenario);
     clients.createTopic();
@@ -163,19 +159,6 @@ class KeyAbsenceValidatorTest {
       assertThat(((Committed) clients.commitKey(producer, "new", wrongTime)).handle())
           .isEqualTo(first.handle());
     }
-  }
-
-  /** At cluster version 2 the client sends the key's age in a {@code CommitDatedTransaction}. */
-  @Test
-  void expiredKeyDoesNotCommitAgainAtClusterVersion2() {
-    startCluster(RETENTION, RETENTION, Versions.V2);
-    Instant keyTime = clients.getNow();
-    assertThat(clients.commitKey(producer, "expired", keyTime)).isInstanceOf(Committed.class);
-    scenario.runFor(Duration.ofMinutes(3));
-
-    assertThat(scenario.cluster.getMetadata().getClusterVersion()).isEqualTo(Versions.V2);
-    assertThat(clients.commitKey(producer, "expired", keyTime)).isInstanceOf(Unknown.class);
-    clients.assertWithheld(producer, "expired", keyTime, ErrorCode.EXPIRED);
   }
 
   @Test

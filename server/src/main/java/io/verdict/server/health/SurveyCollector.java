@@ -12,7 +12,6 @@ import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.HealthMessage.GroupStates;
 import io.verdict.protocol.message.HealthMessage.NodeHealth;
 import io.verdict.protocol.message.NodeMessage.NodeStatus;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.server.health.ClusterSurvey.Blocker;
 import io.verdict.server.health.ClusterSurvey.Node;
@@ -57,8 +56,7 @@ public record SurveyCollector(VerdictAdmin admin, Duration responseTimeout) {
   }
 
   private CompletableFuture<ClusterSurvey> queryNodes(ClusterStatus cluster) {
-    return Futures.collectResults(
-            cluster.getNodeIds().stream().map(id -> queryNode(cluster, id)).toList())
+    return Futures.collectResults(cluster.getNodeIds().stream().map(this::queryNode).toList())
         .thenCompose(
             nodes ->
                 describeBlockers(nodes)
@@ -82,11 +80,9 @@ public record SurveyCollector(VerdictAdmin admin, Duration responseTimeout) {
                     loss.orElse(ClusterLoss.NONE)));
   }
 
-  private CompletableFuture<Node> queryNode(ClusterStatus cluster, int nodeId) {
+  private CompletableFuture<Node> queryNode(int nodeId) {
     CompletableFuture<Optional<NodeHealth>> healthResponse =
-        cluster.clusterVersion() >= Versions.V2
-            ? limitWait(new ToolRequests(admin).getNodeHealth(nodeId))
-            : completedFuture(Optional.empty());
+        limitWait(new ToolRequests(admin).getNodeHealth(nodeId));
     CompletableFuture<Optional<NodeStatus>> statusResponse =
         limitWait(new ToolRequests(admin).getNodeStatusAsync(nodeId));
     CompletableFuture<Optional<Optional<GroupStates>>> groupsResponse =

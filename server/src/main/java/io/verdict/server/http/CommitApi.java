@@ -78,9 +78,7 @@ final class CommitApi {
                 CompletableFuture.failedFuture(
                     failure instanceof TimeoutException
                         ? HttpError.createUnavailable(
-                            "The node found no quorum, or no cluster version 2, within "
-                                + ADMISSION_TIMEOUT_MILLIS
-                                + " ms")
+                            "The node found no quorum within " + ADMISSION_TIMEOUT_MILLIS + " ms")
                         : failure))
         .thenCompose(openProducer -> startCommit(openProducer, authorized.join(), request))
         .exceptionallyAsync(

@@ -4,10 +4,8 @@ import io.verdict.client.Committed;
 import io.verdict.client.FinalOutcome;
 import io.verdict.client.KeyCoverage;
 import io.verdict.client.KeyStatus;
-import io.verdict.client.VerdictException;
 import io.verdict.client.internal.KeyCreationTime;
 import io.verdict.client.internal.admin.AdminSession.Call;
-import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.message.CoordinatorMessage.GetKeyCoverage;
@@ -20,7 +18,6 @@ import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.NodeIdentity;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.KeyHandle;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.Shards;
@@ -34,29 +31,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The protocol of the admin calls about idempotency keys. Confined to the event loop. */
 public record KeyCalls(AdminSession session, Clock clock) {
-  static final String VERSION_ERROR =
-      "A key's creation time needs cluster version 2; upgrade every node first";
 
   /** Less than any restore takes, and than the key horizon's allowance for delays. */
   private static final long MAX_AGE_ERROR_MILLIS = 1_000;
 
   void resolveHandle(Call<FinalOutcome> call, KeyHandle handle) {
-    if (handle.hasCreationTime()) {
-      call.runWithMetadata(
-          () ->
-              sendResolution(
-                  call, handle, session.cluster.getMetadata().getClusterVersion() >= Versions.V3));
-    } else {
-      sendResolution(call, handle, /* isDated= */ false);
-    }
-  }
 
-  private void sendResolution(Call<FinalOutcome> call, KeyHandle handle, boolean isDated) {
     sendRequest(
         call,
         handle.key(),
         requestId ->
-            isDated
+            handle.hasCreationTime()
                 ? new ResolveDatedHandle(requestId, handle.key(), handle.logTimeMillis())
                 : new ResolveKey(requestId, handle.key(), handle.logTimeMillis()),
         response ->
@@ -66,20 +51,13 @@ public record KeyCalls(AdminSession session, Clock clock) {
 
   public void lookupHandle(Call<KeyStatus> call, KeyHandle handle) {
     handle.checkCluster(session.getDescription().clusterId());
-    call.runWithMetadata(
-        () ->
-            sendRequest(
-                call,
-                handle.key(),
-                requestId ->
-                    session.cluster.getMetadata().getClusterVersion() >= Versions.V3
-                        ? new LookupKeyHandle(
-                            requestId,
-                            handle.key(),
-                            handle.logTimeMillis(),
-                            handle.hasCreationTime())
-                        : new LookupKey(requestId, handle.key()),
-                response -> convertStatus(call, handle.key(), response, call::complete)));
+    sendRequest(
+        call,
+        handle.key(),
+        requestId ->
+            new LookupKeyHandle(
+                requestId, handle.key(), handle.logTimeMillis(), handle.hasCreationTime()),
+        response -> convertStatus(call, handle.key(), response, call::complete));
   }
 
   public void queryKey(
@@ -95,13 +73,7 @@ public record KeyCalls(AdminSession session, Clock clock) {
           response -> convertStatus(call, key, response, call::complete));
       return;
     }
-    call.runWithMetadata(
-        () -> {
-          if (!isUpgraded()) {
-            throw new VerdictException(ErrorCode.INVALID_REQUEST, VERSION_ERROR);
-          }
-          sendDatedQuery(call, key, creationTime, resolve, 0);
-        });
+    sendDatedQuery(call, key, creationTime, resolve, 0);
   }
 
   /**
@@ -160,16 +132,11 @@ public record KeyCalls(AdminSession session, Clock clock) {
     if (status.state() == KeyState.COMMITTED || status.retentionMillis() == Long.MAX_VALUE) {
       onCoverage.accept(KeyCoverage.COMPLETE);
     } else {
-      call.runWithMetadata(() -> requestCoverage(call, key, status.retentionMillis(), onCoverage));
+      requestCoverage(call, key, onCoverage);
     }
   }
 
-  private void requestCoverage(
-      Call<?> call, String key, long retentionMillis, Consumer<KeyCoverage> callback) {
-    if (!isUpgraded()) {
-      callback.accept(KeyCoverage.fromAge(clock, retentionMillis, List.of()));
-      return;
-    }
+  private void requestCoverage(Call<?> call, String key, Consumer<KeyCoverage> callback) {
     sendRequest(
         call,
         key,
@@ -194,10 +161,6 @@ public record KeyCalls(AdminSession session, Clock clock) {
 
   private int getShard(String key) {
     return Shards.getKeyShard(key, session.getDescription().shardCount());
-  }
-
-  private boolean isUpgraded() {
-    return session.cluster.getMetadata().getClusterVersion() >= Versions.V2;
   }
 
   private static FinalOutcome toOutcome(KeyHandle handle, KeyStatus status) {

@@ -8,7 +8,6 @@ import io.verdict.protocol.message.HealthMessage.GroupStates;
 import io.verdict.protocol.metadata.PartitionSummary;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
-import io.verdict.protocol.net.Versions;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -22,16 +21,10 @@ record PartitionSummaryCalls(AdminSession session, EventLoop loop) {
         session.cluster.getMetadata(), groupId -> true, session.cluster::hasQuorum);
   }
 
-  /**
-   * Reports a summary that is at least as recent as this client's metadata. Below cluster version 3
-   * the metadata leader may be unable to give one, and only the visible partitions are counted.
-   */
+  /** Reports a summary that is at least as recent as this client's metadata. */
   void requestSummary(Call<?> call, Consumer<PartitionSummary> callback) {
     ClusterView view = session.cluster;
-    if (view.getMetadata().getClusterVersion() < Versions.V3) {
-      callback.accept(countVisiblePartitions());
-      return;
-    }
+
     long minVersion = view.getMetadata().getVersion();
     long requestId = session.createRequestId();
     call.sendRequest(

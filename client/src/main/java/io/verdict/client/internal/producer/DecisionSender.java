@@ -9,14 +9,12 @@ import io.verdict.protocol.cluster.RequestTable;
 import io.verdict.protocol.cluster.RetryScheduler;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
-import io.verdict.protocol.message.CoordinatorMessage.CommitDatedTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommitWithDeadline;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
 import io.verdict.protocol.message.GatewayMessage.WritesAcknowledged;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.EventLoop;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.KeyAge;
 import io.verdict.protocol.transaction.TransactionId;
@@ -153,9 +151,7 @@ final class DecisionSender {
             transaction.progress.getParticipantGroupIds(),
             transaction.idempotencyKey);
     KeyAge keyAge = registry.computeKeyAge(transaction);
-    if (view.getMetadata().getClusterVersion() < Versions.V3) {
-      return keyAge == null ? commit : new CommitDatedTransaction(commit, keyAge);
-    }
+
     // If this process crashes, no abort request follows a commit request that the network delays.
     long deadlineNanos =
         transaction.deadlineNanos + view.getTiming().getCommitDeadlineMarginNanos();

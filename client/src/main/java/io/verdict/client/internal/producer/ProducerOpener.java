@@ -107,7 +107,7 @@ public final class ProducerOpener implements GatewayClient.Listener {
       opened.completeExceptionally(
           new VerdictException(
               ErrorCode.TIMED_OUT,
-              "This client is newer than the cluster. Upgrade all nodes before the producers: the cluster did not reach version 2"
+              "This client is newer than the cluster. Upgrade all nodes before the producers: the cluster did not reach version 3"
                   + suffix,
               clusterId));
       return;

@@ -294,7 +294,7 @@ public final class GatewayClient implements GatewayPool.Owner {
   }
 
   public boolean isClusterUpgraded() {
-    return getMetadata().getClusterVersion() >= Versions.V2;
+    return getMetadata().getClusterVersion() >= Versions.OLDEST;
   }
 
   private void sendToGateway(Message message) {

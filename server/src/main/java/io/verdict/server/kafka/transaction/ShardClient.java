@@ -25,7 +25,6 @@ import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionUsage;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.EventLoop;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.NodeTiming;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Shards;
@@ -234,10 +233,7 @@ public final class ShardClient {
 
   void getCurrentTransaction(
       KafkaProducerId producer, Consumer<@Nullable CurrentTransaction> callback) {
-    if (cluster.getMetadata().getClusterVersion() < Versions.V2) {
-      callback.accept(null);
-      return;
-    }
+
     long requestId = loop.getRandom().nextLong();
     addRequest(
         new RequestKey(CurrentTransaction.class, requestId),

@@ -10,7 +10,6 @@ import io.verdict.protocol.message.BrokerMessage.WriteOffsetsResponse;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
 import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.net.Connection;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import io.verdict.protocol.transaction.Limits;
@@ -222,9 +221,7 @@ public final class TransactionalOffsetHandler {
         client,
         convertRequest(request),
         new OffsetTransaction(
-            request.transactionId(),
-            request.timeoutMillis(),
-            loop.getContext().cluster().getMetadata().getClusterVersion() >= Versions.V3),
+            request.transactionId(), request.timeoutMillis(), /* watchesProducer= */ true),
         request.timeoutMillis() >= 0
             && request.timeoutMillis() <= Limits.MAX_TRANSACTION_TIMEOUT_MILLIS,
         coordinator -> {},
