@@ -6,14 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.Committed;
 import io.verdict.client.FinalOutcome;
-import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.Ping;
-import io.verdict.protocol.message.CoordinatorMessage;
-import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
-import io.verdict.protocol.message.CoordinatorMessage.RelayCommit;
-import io.verdict.protocol.message.CoordinatorMessage.RelayedCommit;
-import io.verdict.protocol.message.CoordinatorMessage.RelayedStatus;
 import io.verdict.protocol.message.GatewayMessage.AttachProducer;
 import io.verdict.protocol.message.GatewayMessage.ClientRequest;
 import io.verdict.protocol.message.GatewayMessage.ClientResponse;
@@ -22,9 +15,6 @@ import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.GatewayMessage.WriteVote;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
-import io.verdict.protocol.net.Peer;
-import io.verdict.protocol.transaction.TransactionId;
-import io.verdict.server.runtime.LoopContext;
 import io.verdict.testkit.history.Event.Api;
 import io.verdict.testkit.history.Event.Intent;
 import io.verdict.testkit.history.Event.Result;
@@ -233,46 +223,6 @@ class GatewayTest {
 
     assertThat(gatewayHost).isNotEqualTo(firstHost);
     assertThat(measureGatewayChange()).isGreaterThanOrEqualTo(ofSeconds(5));
-  }
-
-  @Test
-  void answersTheRelayedCommitsOfWireVersion1() {
-    TransactionId id = producer.getClient().beginTransaction().getHandle().transactionId();
-    CommitTransaction commit = new CommitTransaction(id, new int[0], null);
-    SimulatedNode broker = scenario.cluster.brokers.get(0);
-    LoopContext context = broker.getLoops().get(0).context();
-
-    producer
-        .getLoop()
-        .execute(
-            () ->
-                producer
-                    .getLoop()
-                    .connect(broker.config.listener(), 0, (connection, message) -> {})
-                    .send(new RelayCommit(commit)));
-    context
-        .loop()
-        .execute(
-            () -> {
-              for (String principal : List.of("User:other", Peer.ANONYMOUS)) {
-                context
-                    .cluster()
-                    .sendToLeader(
-                        GroupIds.getShardGroupId(id.shard()),
-                        new RelayedCommit(1, principal, commit));
-              }
-            });
-    scenario.runFor(ofMillis(100));
-
-    assertThat(messages)
-        .extracting(SentMessage::message)
-        .contains(new CoordinatorMessage.TransactionStatus(id, ErrorCode.NOT_LEADER, null, 0));
-    assertThat(
-            messages.stream()
-                .map(SentMessage::message)
-                .filter(RelayedStatus.class::isInstance)
-                .map(relayed -> ((RelayedStatus) relayed).status().error()))
-        .containsExactly(ErrorCode.NOT_AUTHORIZED, ErrorCode.NONE);
   }
 
   private List<CheckoutAttempt> startCheckouts(int checkoutCount) {

@@ -42,7 +42,6 @@ import io.verdict.protocol.message.CoordinatorMessage.PropagateEpochs;
 import io.verdict.protocol.message.CoordinatorMessage.QueryDatedKey;
 import io.verdict.protocol.message.CoordinatorMessage.RefreshProducer;
 import io.verdict.protocol.message.CoordinatorMessage.RegisterTransaction;
-import io.verdict.protocol.message.CoordinatorMessage.RelayedCommit;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveDatedHandle;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionAges;
@@ -201,10 +200,7 @@ public final class Coordinator {
                     message.commit(),
                     message.keyAge(),
                     message.deadlineLogTimeMillis())));
-    dispatcher.register(
-        RelayedCommit.class,
-        (relay, message) ->
-            dispatcher.onMessage(brokers.openClientConnection(relay, message), message.commit()));
+
     dispatcher.register(
         AbortTransaction.class,
         (connection, message) ->

@@ -16,14 +16,10 @@ import io.verdict.server.runtime.MessageDispatcher;
 
 /**
  * Relays resolutions and inquiries between a shard's leader and requesters that reach only other
- * controllers, since a reachable majority need not include the leader. Requesters of wire version 1
- * need it, because they open no tunnels. Requests are idempotent and resent by their senders, so
- * nothing is stored per request.
+ * controllers, since a reachable majority need not include the leader. Requests are idempotent and
+ * resent by their senders, so nothing is stored per request.
  */
 final class RequestForwarder {
-  private static final RelayedConnection.ResponseSender RESPONSE_SENDER =
-      (relay, requesterId, response) ->
-          relay.send(new ForwardedResponse(requesterId, MessageCodec.INSTANCE.encode(response)));
 
   private final LoopContext context;
   private final BiMap<Connection, Long> requesterIds = HashBiMap.create();
@@ -36,8 +32,7 @@ final class RequestForwarder {
         ForwardedRequest.class,
         (connection, request) ->
             dispatcher.onMessage(
-                new RelayedConnection(
-                    connection, request.clientPrincipal(), request.requesterId(), RESPONSE_SENDER),
+                new RelayedConnection(connection, request.clientPrincipal(), request.requesterId()),
                 MessageCodec.INSTANCE.decode(request.message())));
     dispatcher.register(ForwardedResponse.class, (connection, response) -> relayResponse(response));
     dispatcher.addCloseListener((connection, reason) -> requesterIds.remove(connection));
@@ -62,7 +57,7 @@ final class RequestForwarder {
           new ForwardedRequest(
               requesterId,
               peer.node() == null ? peer.principal() : null,
-              MessageCodec.INSTANCE.encode(request)));
+              MessageCodec.INSTANCE.encode(request, cluster.getMetadata().getClusterVersion())));
     }
   }
 

@@ -62,8 +62,7 @@ record ShardLeader(
             log,
             propagator,
             evictor,
-            new EpochAllocator(
-                state, log, context.cluster().getMetadata(), context.loop().getRandom())),
+            new EpochAllocator(state, log, context.loop().getRandom())),
         propagator,
         evictor,
         new ProducerDirectory(state, store, log, transactions),

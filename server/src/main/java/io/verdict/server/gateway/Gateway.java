@@ -196,8 +196,8 @@ public final class Gateway implements ClusterView.Listener {
       defect = "AttachProducer must precede a message to forward";
     } else if ((message.length + 1L) * groupCount > MAX_NESTED_BYTES) {
       defect = "The messages to forward exceed the limit of " + MAX_NESTED_BYTES + " bytes";
-    } else if (cluster.getMetadata().getClusterVersion() < Versions.V2) {
-      defect = "This node has not yet seen cluster version " + Versions.V2;
+    } else if (cluster.getMetadata().getClusterVersion() < Versions.OLDEST) {
+      defect = "This node has not yet seen cluster version " + Versions.OLDEST;
     } else {
       producer.hasForwarded = true;
       return producer;

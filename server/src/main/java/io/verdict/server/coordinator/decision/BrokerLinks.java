@@ -5,9 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
-import io.verdict.protocol.message.CoordinatorMessage.RelayedCommit;
-import io.verdict.protocol.message.CoordinatorMessage.RelayedStatus;
-import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.net.Clock;
@@ -19,7 +16,7 @@ import io.verdict.server.runtime.ShardPacketBudget;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Sends outcomes and the answers to relayed commits to the brokers, in shared packets. */
+/** Sends outcomes and the answers to voting commits to the brokers, in shared packets. */
 public final class BrokerLinks {
   /** A connection that has been silent for longer may have failed without being closed. */
   private static final long MAX_RELAY_SILENCE_NANOS = 100_000_000;
@@ -27,9 +24,8 @@ public final class BrokerLinks {
   private final ClusterView cluster;
   private final Clock clock;
   private final PacedSender sender;
-  private final RelayedConnection.ResponseSender responseSender = this::sendStatus;
 
-  /** By node id and loop index, the connections on which brokers send votes and commits. */
+  /** By node id and loop index, the connections on which brokers send votes. */
   private final Int2ObjectHashMap<@Nullable Connection[]> relaysByNodeId =
       new Int2ObjectHashMap<>();
 
@@ -70,13 +66,6 @@ public final class BrokerLinks {
     }
   }
 
-  /** Returns the path to the client whose {@code request} arrived on {@code relay}. */
-  public Connection openClientConnection(Connection relay, RelayedCommit request) {
-    recordRelay(relay);
-    return new RelayedConnection(
-        relay, request.clientPrincipal(), request.requesterId(), responseSender);
-  }
-
   /**
    * Messages on a connection that the broker uses too need no TCP acknowledgements of their own.
    */
@@ -89,10 +78,6 @@ public final class BrokerLinks {
       relaysByNodeId.put(nodeId, relays);
     }
     relays[peer.loopIndex()] = relay;
-  }
-
-  private void sendStatus(Connection relay, long requesterId, Message message) {
-    sender.sendMessage(relay, new RelayedStatus(requesterId, (TransactionStatus) message));
   }
 
   private @Nullable Connection findRelay(int nodeId, int groupId) {

@@ -6,7 +6,6 @@ import io.verdict.protocol.message.CoordinatorMessage.StableCommit;
 import io.verdict.protocol.message.DecisionReadMessage.DeferralMarks;
 import io.verdict.protocol.message.DecisionReadMessage.MarkHorizon;
 import io.verdict.protocol.net.Connection;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.state.ShardState;
@@ -76,7 +75,6 @@ public final class DeferralMarker {
             && decision.isCommitted()
             && replica.isLeader()
             && connection.getPeer().node() == null
-            && connection.getPeer().wireVersion() >= Versions.V2
             && isEpochOpen(id)
             && !isMarked(id);
     if (isStable) {
@@ -163,7 +161,7 @@ public final class DeferralMarker {
   }
 
   private void sendMarks(List<TransactionId> ids) {
-    if (leaderConnection != null && leaderConnection.supportsVersion(Versions.V2)) {
+    if (leaderConnection != null && leaderConnection.isOpen()) {
       leaderConnection.send(
           new DeferralMarks(
               GroupIds.getShard(replica.getGroupId()), ids, horizonMillis, needsHorizon));

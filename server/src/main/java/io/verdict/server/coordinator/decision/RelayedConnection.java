@@ -1,6 +1,8 @@
 package io.verdict.server.coordinator.decision;
 
+import io.verdict.protocol.message.CoordinatorMessage.ForwardedResponse;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.net.Versions;
@@ -12,16 +14,14 @@ import org.jspecify.annotations.Nullable;
  * @param clientPrincipal null if the requester is a node
  */
 public record RelayedConnection(
-    Connection relay, @Nullable String clientPrincipal, long requesterId, ResponseSender sender)
-    implements Connection {
-  /** Wraps a response for the relay. One instance serves all requests, so that paths are equal. */
-  public interface ResponseSender {
-    void sendResponse(Connection relay, long requesterId, Message response);
-  }
+    Connection relay, @Nullable String clientPrincipal, long requesterId) implements Connection {
 
   @Override
   public void send(Message message) {
-    sender.sendResponse(relay, requesterId, message);
+    // The relay decodes the response, and encodes it again for its requester.
+    relay.send(
+        new ForwardedResponse(
+            requesterId, MessageCodec.INSTANCE.encode(message, relay.getPeer().wireVersion())));
   }
 
   @Override
@@ -40,7 +40,7 @@ public record RelayedConnection(
     Peer peer = relay.getPeer();
     return clientPrincipal == null
         ? peer
-        : new Peer(null, clientPrincipal, peer.loopIndex(), peer.loopCount(), Versions.V1);
+        : new Peer(null, clientPrincipal, peer.loopIndex(), peer.loopCount(), Versions.OLDEST);
   }
 
   @Override

@@ -2,8 +2,6 @@ package io.verdict.server.coordinator.decision;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
-import io.verdict.protocol.metadata.ClusterMetadata;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
@@ -32,7 +30,7 @@ public final class TransactionManager {
   private final LeaderLog log;
   private final DecisionResponder responder;
   private final Authorizer authorizer;
-  private final ClusterMetadata metadata;
+
   private final CommitQueue commitQueue;
   private final InquiryTable inquiries;
   private final TransactionDecider decider;
@@ -53,7 +51,7 @@ public final class TransactionManager {
     this.log = log;
     this.responder = responder;
     authorizer = context.authorizer();
-    metadata = context.cluster().getMetadata();
+
     commitQueue =
         new CommitQueue(context.loop(), log, responder, maxPendingRequests, this::handleRequest);
     inquiries = new InquiryTable(log.budgets);
@@ -160,9 +158,7 @@ public final class TransactionManager {
                 && !commit.awaitsInquiry()
                 && commit.requester().connection().getPeer().node() != null
             : request.requester() instanceof Requester.Registrant;
-    return isFromKafkaProducer
-        && !state.getRegistry().isTracked(request.id().producerId())
-        && metadata.getClusterVersion() >= Versions.V3;
+    return isFromKafkaProducer && !state.getRegistry().isTracked(request.id().producerId());
   }
 
   /** Matches a Java producer's commit after a topic's deletion, and that topic's abort request. */

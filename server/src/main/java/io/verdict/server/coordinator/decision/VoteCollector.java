@@ -134,7 +134,7 @@ public final class VoteCollector {
     }
 
     private void sendToGateway(Message message) {
-      byte[] encoded = MessageCodec.INSTANCE.encode(message);
+      byte[] encoded = MessageCodec.INSTANCE.encode(message, peer.wireVersion());
       if (encoded.length <= Gateway.MAX_NESTED_BYTES) {
         ReturnAddress address = firstVote.returnAddress();
         brokers.sendToLoop(

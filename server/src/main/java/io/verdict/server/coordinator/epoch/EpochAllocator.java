@@ -1,8 +1,6 @@
 package io.verdict.server.coordinator.epoch;
 
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
-import io.verdict.protocol.metadata.ClusterMetadata;
-import io.verdict.protocol.net.Versions;
 import io.verdict.server.coordinator.format.StoreSchema.EpochId;
 import io.verdict.server.coordinator.state.LeaderLog;
 import io.verdict.server.coordinator.state.ShardState;
@@ -14,13 +12,10 @@ import org.jspecify.annotations.Nullable;
  * that is derived from stored state repeats when that state is rolled back, and a handle would then
  * name two transactions. See journal/decisions/rollbacks.md for the collision probabilities.
  */
-public record EpochAllocator(
-    ShardState state, LeaderLog log, ClusterMetadata metadata, RandomGenerator random) {
+public record EpochAllocator(ShardState state, LeaderLog log, RandomGenerator random) {
   private static final long NATIVE_ID_LIMIT = 1L << 62;
 
-  /**
-   * A Kafka producer id has 32 bits for it, and a leader of version 1 counts up from the highest.
-   */
+  /** A Kafka producer id has 32 bits for it. */
   private static final long KAFKA_ID_LIMIT = 1L << 31;
 
   /** Earlier releases counted up from 0, and a rollback may have lost such ids. */
@@ -31,9 +26,8 @@ public record EpochAllocator(
 
   /** Returns an id that is not {@link #isInUse}. The caller checks that the store lacks it too. */
   long drawProducerId(OpenProducer request) {
-    boolean isWide =
-        !isKafkaProducer(request) && state.getLossHistory().hasClusterVersion2(metadata);
-    long idCount = (isWide ? NATIVE_ID_LIMIT : KAFKA_ID_LIMIT) - MIN_ID;
+
+    long idCount = (isKafkaProducer(request) ? KAFKA_ID_LIMIT : NATIVE_ID_LIMIT) - MIN_ID;
     long producerId;
     do {
       // The requester's random bits still differ if a memory snapshot rolls this generator back.
@@ -60,14 +54,6 @@ public record EpochAllocator(
           : ((latest.epoch() + 1) % (2 * KAFKA_FIRST_EPOCH_LIMIT)) | 1;
     }
     return latest == null ? 0 : latest.epoch() + 1;
-  }
-
-  /**
-   * Returns whether the log may hold a {@link
-   * io.verdict.server.coordinator.format.StateRecord.OpenOrderedEpoch}.
-   */
-  boolean supportsOrderedEpochs() {
-    return metadata.getClusterVersion() >= Versions.V3 || !state.getRegistry().isEmpty();
   }
 
   static boolean isKafkaProducer(OpenProducer request) {

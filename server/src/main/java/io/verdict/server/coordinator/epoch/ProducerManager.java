@@ -240,13 +240,10 @@ public final class ProducerManager {
             next.producerId(),
             next.epoch(),
             principal);
-    // This node's metadata may be older than that of the leader that ordered the latest epoch.
-    boolean isOrdered =
-        message.transactionalId() != null
-            && (stored.isLatestOrdered() || allocator.supportsOrderedEpochs());
+
     log.appendEpochChange(
         next.producerId(),
-        isOrdered
+        message.transactionalId() != null
             ? new StateRecord.OpenOrderedEpoch(
                 open, peer.node() != null && EpochAllocator.isKafkaProducer(message))
             : open);
@@ -259,11 +256,7 @@ public final class ProducerManager {
         && !stored.namesLatestInstance()) {
       return ErrorCode.PRODUCER_FENCED;
     }
-    if (stored.hidesWrappedEpochs()
-        && !allocator.supportsOrderedEpochs()
-        && EpochAllocator.isKafkaProducer(message)) {
-      return ErrorCode.LIMIT_EXCEEDED;
-    }
+
     EpochId latest = stored.latest();
     boolean addsProducer = latest == null || state.getOpenEpoch(latest.producerId()) == null;
     if (latest != null && latest.epoch() == Integer.MAX_VALUE) {

@@ -9,7 +9,6 @@ import io.verdict.protocol.message.CoordinatorMessage.KeyStatus;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Connection;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.KeyAge;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.TransactionId;
@@ -225,7 +224,7 @@ public final class KeyManager {
         request.hasCreationTime() ? horizon.getMinCreationMillis() : Long.MAX_VALUE;
     long handleHorizonMillis = state.getHandleHorizonMillis();
     long keyHorizonMillis = state.getKeyHorizonMillis();
-    return keyHorizonMillis < handleHorizonMillis && metadata.getClusterVersion() >= Versions.V3
+    return keyHorizonMillis < handleHorizonMillis
         ? new StateRecord.CloseKeyWithHorizons(
             key, handleHorizonMillis, keyHorizonMillis, minCreationMillis)
         : new StateRecord.CloseKey(key, handleHorizonMillis);

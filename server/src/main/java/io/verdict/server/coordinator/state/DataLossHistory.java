@@ -1,8 +1,6 @@
 package io.verdict.server.coordinator.state;
 
 import com.google.common.collect.Lists;
-import io.verdict.protocol.metadata.ClusterMetadata;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.LostInterval;
@@ -67,14 +65,6 @@ public final class DataLossHistory {
   /** Returns false once the log holds a record of cluster version 2. */
   public boolean isEmpty() {
     return wallClockMillis == 0 && losses.isEmpty();
-  }
-
-  /**
-   * Also true while a restarted node has no metadata yet, or the metadata log has lost its
-   * majority.
-   */
-  public boolean hasClusterVersion2(ClusterMetadata metadata) {
-    return !isEmpty() || metadata.getClusterVersion() >= Versions.V2;
   }
 
   void setWallClock(long millis) {

@@ -6,9 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.EventLoop;
-import io.verdict.protocol.net.Versions;
 import io.verdict.server.coordinator.CoordinatorConfig;
 import io.verdict.server.coordinator.format.ProducerEpoch;
 import io.verdict.server.coordinator.format.StateLogEntry;
@@ -39,7 +37,7 @@ public final class LeaderLog {
   public final RequestBudgets budgets;
 
   private final Replica replica;
-  private final ClusterMetadata metadata;
+
   private final DataLossHistory lossHistory;
   private final EventLoop loop;
   private final CoordinatorConfig config;
@@ -78,7 +76,7 @@ public final class LeaderLog {
     this.budgets = shardBudgets.createChildren();
     this.replica = replica;
     this.loop = context.loop();
-    this.metadata = context.cluster().getMetadata();
+
     this.lossHistory = state.getLossHistory();
     this.config = config;
     this.term = replica.getTerm();
@@ -239,8 +237,7 @@ public final class LeaderLog {
   private void appendBatch(Batch batch) {
     endsWithRecords = !batch.records.isEmpty();
     lastEntryLogTimeMillis = getLogTimeMillis();
-    if (lastEntryLogTimeMillis >= nextWallClockLogTimeMillis
-        && metadata.getClusterVersion() >= Versions.V2) {
+    if (lastEntryLogTimeMillis >= nextWallClockLogTimeMillis) {
       nextWallClockLogTimeMillis = lastEntryLogTimeMillis + WALL_CLOCK_INTERVAL_MILLIS;
       batch.records.add(new StateRecord.SetWallClock(loop.getWallClockMillis()));
     }

@@ -4,7 +4,6 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.message.ProxyMessage.OperationResult;
 import io.verdict.protocol.message.ProxyMessage.TruncateRecords;
-import io.verdict.protocol.net.Versions;
 import io.verdict.server.kafka.common.KafkaTables;
 import io.verdict.server.kafka.common.PendingResponse;
 import io.verdict.server.kafka.connection.ApiHandler;
@@ -93,8 +92,7 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
         int groupId = new PartitionKey(topic.name(), index).findGroupId(loop.getMetadata());
         if (groupId == PartitionKey.NO_GROUP) {
           callback.accept(new Result(Errors.UNKNOWN_TOPIC_OR_PARTITION));
-        } else if (loop.getMetadata().getClusterVersion() < Versions.V2) {
-          callback.accept(new Result(Errors.UNSUPPORTED_VERSION));
+
         } else if (deletion.offset() == DeleteRecordsRequest.HIGH_WATERMARK) {
           deleteAllRecords(request, groupId, callback);
         } else {

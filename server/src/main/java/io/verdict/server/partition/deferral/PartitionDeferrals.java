@@ -3,7 +3,6 @@ package io.verdict.server.partition.deferral;
 import static java.util.Objects.requireNonNull;
 
 import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.BrokerContext;
@@ -255,9 +254,7 @@ public final class PartitionDeferrals {
   }
 
   private boolean isBlocked() {
-    return committedBatches.getLastOffset() > state.getLastStableOffset()
-        && scheduler.isEnabled()
-        && context.supportsVersion(Versions.V2);
+    return committedBatches.getLastOffset() > state.getLastStableOffset() && scheduler.isEnabled();
   }
 
   private void schedulePollIfNeeded() {

@@ -7,7 +7,6 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.GatewayMessage.BacklogReport;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Connection;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MemoryBudget;
@@ -143,21 +142,18 @@ public final class ShardSender implements ClusterView.Listener {
   }
 
   private boolean trySend(Kind kind, Connection connection, Request request) {
-    // An older controller answers no probe, so it has no window.
+
     CongestionWindow window =
-        connection.isOpen() && !connection.supportsVersion(Versions.V3)
-            ? null
-            : windows.computeIfAbsent(
-                connection,
-                unused ->
-                    new CongestionWindow(
-                        context.loop(), new TransactionTiming(cluster.getTiming())));
-    if (!connection.isWritable() || (window != null && window.isFull())) {
+        windows.computeIfAbsent(
+            connection,
+            unused ->
+                new CongestionWindow(context.loop(), new TransactionTiming(cluster.getTiming())));
+    if (!connection.isWritable() || window.isFull()) {
       return false;
     }
     writeMessage(kind, connection, request.getMessage());
     request.onSent();
-    if (window != null && window.recordMessage() && connection.isOpen()) {
+    if (window.recordMessage() && connection.isOpen()) {
       writeMessage(kind, connection, window.createProbe());
     }
     return true;
@@ -186,7 +182,7 @@ public final class ShardSender implements ClusterView.Listener {
   private void repeatProbes() {
     windows.forEach(
         (connection, window) -> {
-          if (window.isFull() && connection.supportsVersion(Versions.V3)) {
+          if (window.isFull() && connection.isOpen()) {
             voteSender.sendMessage(connection, window.createProbe());
           }
         });

@@ -3,7 +3,6 @@ package io.verdict.server.partition.transaction;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.net.Clock;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.partition.Partition;
 import java.util.concurrent.TimeUnit;
@@ -35,11 +34,10 @@ public final class TimeoutSuspender {
     }
     lastMonotonicNanos = nowNanos;
     // A shorter pause does not make a broker count as down. The other replicas may have run
-    // meanwhile, and only from version 3 on does the shard then enforce the timeout.
+    // meanwhile, and the shard then enforces the timeout.
     boolean wasPaused =
-        cluster.getMetadata().getClusterVersion() >= Versions.V3
-            && elapsedNanos - INTERVAL_NANOS
-                > new ReplicationTiming(cluster.getTiming()).getBrokerTimeoutNanos();
+        elapsedNanos - INTERVAL_NANOS
+            > new ReplicationTiming(cluster.getTiming()).getBrokerTimeoutNanos();
     for (Partition partition : partitions) {
       for (PartitionTransaction transaction : partition.getState().getUndecidedTransactions()) {
         if (!transaction.isNative) {

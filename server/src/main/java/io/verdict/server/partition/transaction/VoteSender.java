@@ -4,8 +4,6 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage.WriteResponse;
-import io.verdict.protocol.message.CoordinatorMessage.RelayCommit;
-import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
 import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
 import io.verdict.protocol.message.GatewayMessage.ShardOverloaded;
@@ -14,7 +12,6 @@ import io.verdict.protocol.message.GatewayMessage.WriteVote;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.PromiseLimits;
 import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.protocol.transaction.TransactionId;
@@ -142,13 +139,7 @@ public final class VoteSender implements ClusterView.Listener {
                     request.part(),
                     request.returnAddress()),
                 request.write()));
-    // A producer of wire version 1 then sends its commit request to the shard itself.
-    dispatcher.register(
-        RelayCommit.class,
-        (connection, request) ->
-            connection.send(
-                new TransactionStatus(
-                    request.commit().transactionId(), ErrorCode.NOT_LEADER, null, 0)));
+
     context.cluster().addListener(this);
     context
         .loop()
@@ -190,7 +181,7 @@ public final class VoteSender implements ClusterView.Listener {
 
   private void reportOverload(Connection producer, int shard) {
     long pauseNanos = getBacklog(shard).getPauseNanos();
-    if (pauseNanos > 0 && producer.supportsVersion(Versions.V3)) {
+    if (pauseNanos > 0 && producer.isOpen()) {
       producer.send(new ShardOverloaded(shard, (int) TimeUnit.NANOSECONDS.toMillis(pauseNanos)));
     }
   }
