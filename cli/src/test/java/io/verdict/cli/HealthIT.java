@@ -119,15 +119,6 @@ class HealthIT {
     }
   }
 
-  @Test
-  void namesAnOldClusterVersionWithoutBlockingAnUpgrade() throws IOException {
-    try (TestCluster old = TestCluster.startCluster(1, 1, Map.of("cluster.version.max", "1"))) {
-      CommandResult health = old.runClientCommand("health", "--wait=60");
-      assertThat(health.exitCode()).isZero();
-      assertThat(health.output()).contains("The cluster version is 1");
-    }
-  }
-
   private static String describeNode(int nodeId) {
     return "Node " + nodeId + " at " + cluster.processes().getNode(nodeId).config().listener();
   }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.metadata.AdminOperation;
-import io.verdict.protocol.net.Versions;
 import io.verdict.server.node.ComponentConfigs;
 import io.verdict.server.partition.BrokerConfig;
 import io.verdict.server.partition.Partition;
@@ -239,16 +238,6 @@ class IdempotentSequenceTest {
     addOtherProducers();
     record =
         new SimpleRecord(client.connections.getLoop().getWallClockMillis() + 150_000, new byte[1]);
-    checkRetryAfterExpirationTime();
-  }
-
-  @Test
-  @ExpectedToFail("forgotten-producer-duplicates: cluster version 2 logs no expired sequences")
-  void retryOfAProducerThatExpiredAtClusterVersion2IsWrittenOnce() {
-    scenario = Scenario.startCluster(Scenario.limitClusterVersion(createPlan(), Versions.V2));
-    client = new BlockingKafkaClient(scenario, /* isJava= */ false);
-    createTopic();
-    addOtherProducers();
     checkRetryAfterExpirationTime();
   }
 

@@ -11,7 +11,6 @@ import io.verdict.protocol.message.CoordinatorMessage.AbandonedDeletions;
 import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CheckProducer;
 import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
-import io.verdict.protocol.message.CoordinatorMessage.CommitDatedTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommitEvenIfEmpty;
 import io.verdict.protocol.message.CoordinatorMessage.CommitRemainingPartitions;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
@@ -321,15 +320,7 @@ public final class Coordinator {
         QueryDatedKey.class,
         (connection, message) ->
             routeKeyRequest(connection, message, KeyRequest.fromMessage(message)));
-    dispatcher.register(
-        CommitDatedTransaction.class,
-        (connection, message) ->
-            routeRequest(
-                TransactionRequest.fromCommit(
-                    connection,
-                    message.commit(),
-                    message.keyAge(),
-                    TransactionRequest.Commit.NO_DEADLINE)));
+
     dispatcher.register(
         GetKeyCoverage.class,
         (connection, message) -> {

@@ -55,7 +55,7 @@ public record ComponentConfigs(
         DEFAULT
             .controller()
             .withSettings(
-                settings.getInteger(Setting.CLUSTER_VERSION_MAX, Versions.V1, Versions.LATEST),
+                settings.getInteger(Setting.CLUSTER_VERSION_MAX, Versions.OLDEST, Versions.LATEST),
                 settings.getInteger(Setting.LEADER_BALANCE_MIN_WRITE_RATE, 1, Integer.MAX_VALUE)),
         new CoordinatorConfig(
             settings.getLong(Setting.KEY_RETENTION_MS, -1, MAX_KEY_DURATION.toMillis()) == -1

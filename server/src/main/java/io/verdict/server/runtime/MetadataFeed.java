@@ -118,8 +118,9 @@ public final class MetadataFeed {
           MetadataDelta visible =
               new MetadataFilter(authorizer, image, peer.principal())
                   .filterDelta(
-                      MetadataDelta.CODEC.decode(update.delta()).limitToVersion(peer.wireVersion()),
-                      peer.wireVersion());
+                      MetadataDelta.CODEC
+                          .decode(update.delta())
+                          .limitToVersion(peer.wireVersion()));
           return new MetadataUpdate(
               update.baseVersion(),
               update.version(),

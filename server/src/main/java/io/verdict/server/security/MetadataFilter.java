@@ -13,7 +13,6 @@ import io.verdict.protocol.metadata.MetadataDelta.SetTopic;
 import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicMetadata;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import java.util.ArrayList;
@@ -43,26 +42,26 @@ public record MetadataFilter(Authorizer authorizer, ClusterMetadata metadata, St
         delta.changes().stream().filter(change -> !(change instanceof AccessChange)).toList());
   }
 
-  public MetadataDelta filterDelta(MetadataDelta delta, int wireVersion) {
+  public MetadataDelta filterDelta(MetadataDelta delta) {
     List<Change> changes = new ArrayList<>();
     for (Change change : removeAccessChanges(delta).changes()) {
       if (authorizer.isUnrestricted(principal)) {
         changes.add(change);
       } else {
-        addVisiblePart(change, wireVersion, changes);
+        addVisiblePart(change, changes);
       }
     }
     return new MetadataDelta(changes);
   }
 
-  private void addVisiblePart(Change change, int wireVersion, List<Change> changes) {
+  private void addVisiblePart(Change change, List<Change> changes) {
     if (change instanceof SetTopic set) {
       TopicMetadata topic = set.topic();
       if (isVisible(topic.name())) {
         Map<String, String> configs =
             isAllowed(Operation.DESCRIBE_CONFIGS, topic.name())
                 ? topic.configs()
-                : hideConfigs(topic, wireVersion);
+                : hideConfigs(topic);
         changes.add(
             new SetTopic(
                 new TopicMetadata(topic.topicId(), topic.name(), topic.groupIds(), configs)));
@@ -93,15 +92,12 @@ public record MetadataFilter(Authorizer authorizer, ClusterMetadata metadata, St
   }
 
   /** A writer splits its batches by {@code max.message.bytes}, which a refusal would name too. */
-  private Map<String, String> hideConfigs(TopicMetadata topic, int wireVersion) {
+  private Map<String, String> hideConfigs(TopicMetadata topic) {
     Map<String, String> configs = new TreeMap<>();
     if (isAllowed(Operation.WRITE, topic.name())) {
       configs.putAll(Maps.filterKeys(topic.configs(), "max.message.bytes"::equals));
     }
-    // An older client rejects a setting that it does not know.
-    if (wireVersion >= Versions.V3) {
-      configs.put(TopicMetadata.HIDDEN_CONFIGS_KEY, "true");
-    }
+    configs.put(TopicMetadata.HIDDEN_CONFIGS_KEY, "true");
     return configs;
   }
 

@@ -12,7 +12,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.MetadataImage;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.security.Acl;
 import io.verdict.protocol.security.ResourceType;
 import io.verdict.protocol.security.ScramUser;
@@ -106,8 +105,7 @@ class AuthorizerTest {
         new MetadataDelta.SetVerifier(
             ScramVerifier.fromPassword(new ScramUser("a", "SCRAM-SHA-256"), "secret", 4096)));
     assertThat(
-            new MetadataFilter(authorizer, image, "User:admin")
-                .filterDelta(image.createSnapshot(), Versions.V3))
+            new MetadataFilter(authorizer, image, "User:admin").filterDelta(image.createSnapshot()))
         .isEqualTo(new MetadataImage().createSnapshot());
   }
 

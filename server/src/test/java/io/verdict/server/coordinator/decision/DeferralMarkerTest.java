@@ -38,7 +38,7 @@ class DeferralMarkerTest {
     return Reflection.newProxy(
         Connection.class,
         (proxy, method, arguments) -> {
-          if (arguments[0] instanceof DeferralMarks marks) {
+          if (arguments != null && arguments[0] instanceof DeferralMarks marks) {
             sentMarks.addAll(marks.lastTransactionIds());
           }
           return true;

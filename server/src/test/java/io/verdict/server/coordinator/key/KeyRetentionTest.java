@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.message.CoordinatorMessage.CommitDatedTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.CommitWithDeadline;
 import io.verdict.protocol.message.CoordinatorMessage.KeyStatus;
 import io.verdict.protocol.message.CoordinatorMessage.QueryDatedKey;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
@@ -125,7 +125,7 @@ class KeyRetentionTest extends CoordinatorFixture {
         exchangeMessages(
             KEY_SHARD,
             TransactionStatus.class,
-            new CommitDatedTransaction(createCommit(retry, KEY), age));
+            new CommitWithDeadline(createCommit(retry, KEY), age, Long.MAX_VALUE));
 
     assertThat(responses.get(0).error()).isEqualTo(ErrorCode.EXPIRED);
     assertThat(getStatus(retry).decision().isCommitted()).isFalse();
