@@ -1,10 +1,15 @@
 package io.verdict.cli;
 
 import io.verdict.simulation.ClusterSimulation;
+import io.verdict.simulation.LoadRunner;
 import io.verdict.simulation.SimulationBatch;
 import io.verdict.simulation.SimulationResult;
+import io.verdict.simulation.load.LoadPlan;
+import io.verdict.simulation.load.LoadResult;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -12,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "simulate",
     description =
-        "Run a whole cluster under random faults in simulated time; exit with 1 if a check fails.")
+        "Run a whole cluster under random faults or load in simulated time; exit with 1 if a check fails.")
 final class SimulateCommand implements Callable<Integer> {
   @Mixin OutputOptions output;
 
@@ -36,6 +41,9 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--trace-messages", description = "Like --trace, with every message.")
   boolean tracesMessages;
 
+  @ArgGroup(exclusive = false)
+  @Nullable LoadOptions load;
+
   @Override
   public Integer call() throws InterruptedException {
     if (seedCount < 1 || threadCount < 1) {
@@ -44,6 +52,12 @@ final class SimulateCommand implements Callable<Integer> {
     boolean isTracing = tracesEvents || tracesMessages;
     if (isTracing && seedCount > 1) {
       throw new IllegalArgumentException("A trace needs --seeds 1, not " + seedCount);
+    }
+    if (load != null) {
+      if (isTracing) {
+        throw new IllegalArgumentException("--load has no trace; it reports each second");
+      }
+      return runLoad(load.createPlan());
     }
     PrintWriter errorOutput = output.command.commandLine().getErr();
     if (seedCount == 1) {
@@ -61,6 +75,18 @@ final class SimulateCommand implements Callable<Integer> {
             result -> errorOutput.println(formatResult(result)));
     output.printReport(summary, () -> formatSummary(summary));
     return summary.failures().isEmpty() ? ExitCode.SUCCESS : ExitCode.ERROR;
+  }
+
+  /** Runs the seeds one at a time, since each can need gigabytes of memory. */
+  private int runLoad(LoadPlan plan) {
+    boolean hasFailed = false;
+    for (long index = 0; index < seedCount && !(hasFailed && stopsAtFailure); index++) {
+      LoadResult result = LoadRunner.runPlan(plan, seed + index);
+      output.printReport(
+          result, () -> (seedCount == 1 ? result.formatSeconds() : "") + result.formatSummary());
+      hasFailed |= !result.failures().isEmpty();
+    }
+    return hasFailed ? ExitCode.ERROR : ExitCode.SUCCESS;
   }
 
   private static String formatResult(SimulationResult result) {

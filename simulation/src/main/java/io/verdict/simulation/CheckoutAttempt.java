@@ -39,7 +39,6 @@ final class CheckoutAttempt {
   private final int number;
   private final Script script;
   private final Consumer<CheckoutAttempt> onEnd;
-  private final List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
   private @Nullable Handle handle;
   private @Nullable Result producerResult;
 
@@ -70,11 +69,17 @@ final class CheckoutAttempt {
     api = script.api();
     number = checkout.attempts.size();
     checkout.attempts.add(this);
+  }
+
+  /** The records are not retained, since a run under load has a million attempts. */
+  private List<ProducerRecord<byte[], byte[]>> createRecords() {
+    List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
     for (Target target : script.partitions()) {
-      byte[] value = Topics.createValue(checkout.id, number, records.size());
+      byte[] value = Topics.createValue(context, checkout.id, number, records.size());
       records.add(
           new ProducerRecord<>(target.topic(), target.partition(), Topics.createKey(value), value));
     }
+    return records;
   }
 
   /** Returns the transaction's handle, or the key handle that {@code commitRecords} returned. */
@@ -107,7 +112,7 @@ final class CheckoutAttempt {
             producer.timeoutMillis));
     VerdictProducer<byte[], byte[]> client = producer.getClient();
     if (api == Api.COMMIT_RECORDS) {
-      callCommit(() -> client.commitRecordsAsync(checkout.getKey(), records));
+      callCommit(() -> client.commitRecordsAsync(checkout.getKey(), createRecords()));
       return;
     }
     Transaction transaction;
@@ -123,15 +128,18 @@ final class CheckoutAttempt {
     context.writeTrace(
         "checkout %d attempt %d has %s",
         checkout.id, number, transaction.getHandle().transactionId());
-    sendRecords(transaction, 0);
+    sendRecords(transaction, createRecords(), 0);
   }
 
   private int getPermanentRecordCount() {
     return (int)
-        records.stream().filter(record -> !record.topic().equals(Topics.TEMPORARY)).count();
+        script.partitions().stream()
+            .filter(target -> !target.topic().equals(Topics.TEMPORARY))
+            .count();
   }
 
-  private void sendRecords(Transaction transaction, int firstIndex) {
+  private void sendRecords(
+      Transaction transaction, List<ProducerRecord<byte[], byte[]>> records, int firstIndex) {
     VerdictProducer<byte[], byte[]> client = producer.getClient();
     if (firstIndex >= Math.min(script.flushCount(), records.size())) {
       records
@@ -145,7 +153,7 @@ final class CheckoutAttempt {
     // After a failed flush the application goes on, and the commit must not succeed.
     context.handleCompletion(
         client.flushTransactionAsync(transaction),
-        (unused, failure) -> sendRecords(transaction, firstIndex + 1));
+        (unused, failure) -> sendRecords(transaction, records, firstIndex + 1));
   }
 
   private void endTransaction(Transaction transaction) {
@@ -193,7 +201,7 @@ final class CheckoutAttempt {
 
   void recordAnswer(Call call, long startNanos, Reply reply) {
     context.incrementCounter((call + " " + reply.result() + " " + reply.reason()).strip());
-    boolean hasAllPositions = getPermanentRecordCount() == records.size();
+    boolean hasAllPositions = getPermanentRecordCount() == script.partitions().size();
     checkout.recordAnswer(
         new Answer(
             context.createTimestamp(),

@@ -103,7 +103,7 @@ final class CheckoutWorkload {
         scheduleAction(context.drawDuration(0.01, 6_000), () -> submitAttempt(checkout));
       }
     }
-    double intervalNanos = -StrictMath.log(1 - context.random.nextDouble()) * meanIntervalNanos;
+    double intervalNanos = context.drawExponential(meanIntervalNanos);
     context.simulator.schedule((long) intervalNanos, this::generateArrivals);
   }
 

@@ -44,6 +44,9 @@ public final class ClusterSimulation {
   /** For the passes that are running when {@link #READ_TIMEOUT} ends. */
   private static final Duration COMPACTION_TIMEOUT = Duration.ofSeconds(25);
 
+  /** The other seeds keep the interleavings that only instantaneous iterations have. */
+  private static final double COST_PROBABILITY = 0.5;
+
   private static final double AUDIT_PROBABILITY = 0.2;
   private static final double KAFKA_PROBABILITY = 0.5;
   private static final double COMPACTION_PROBABILITY = 0.3;
@@ -66,9 +69,21 @@ public final class ClusterSimulation {
   private final List<Delivery> temporaryDeliveries = new ArrayList<>();
 
   ClusterSimulation(RunContext context, ClusterPlan plan) {
+    this(context, plan, /* hasCosts= */ false);
+  }
+
+  /** With {@code hasCosts}, each node runs on a machine with few cores. */
+  private ClusterSimulation(RunContext context, ClusterPlan plan, boolean hasCosts) {
     this.context = context;
     context.writeTrace("%s", plan);
     cluster = new SimulatedCluster(context, plan);
+    if (hasCosts) {
+      context.incrementCounter("seeds with costs");
+      cluster.nodes.forEach(
+          node ->
+              node.setMachine(
+                  LoadCluster.createMachine(context, node, context.random.nextInt(1, 3))));
+    }
     monitor = new SafetyMonitor(context, cluster);
     workload = new CheckoutWorkload(context, cluster);
     kafka = new KafkaWorkload(context, cluster, workload);
@@ -95,7 +110,9 @@ public final class ClusterSimulation {
   public static SimulationResult runSeed(
       long seed, @Nullable Consumer<String> traceOutput, boolean tracesMessages) {
     RunContext context = new RunContext(seed, traceOutput);
-    ClusterSimulation simulation = new ClusterSimulation(context, ClusterPlan.drawPlan(context));
+    ClusterSimulation simulation =
+        new ClusterSimulation(
+            context, ClusterPlan.drawPlan(context), context.drawEvent(COST_PROBABILITY));
     String failure = null;
     try {
       simulation.runFaults(tracesMessages);
@@ -198,12 +215,7 @@ public final class ClusterSimulation {
         (topicIndex, partitionIndex, record) -> {
           Delivery delivery =
               Topics.parseDelivery(
-                  context.createTimestamp(),
-                  readerId,
-                  topicIndex,
-                  partitionIndex,
-                  record.offset(),
-                  record.value());
+                  context, readerId, topicIndex, partitionIndex, record.offset(), record.value());
           if (topicIndex < Topics.PERMANENT.size()) {
             context.recordEvent(delivery);
           } else {

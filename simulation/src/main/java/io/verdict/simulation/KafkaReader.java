@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.FetchSessionHandler;
 import org.apache.kafka.common.TopicPartition;
@@ -28,6 +29,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.internals.LogContext;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the permanent topics like the Java consumer, whose own class keeps its fetch sessions. */
 final class KafkaReader {
@@ -38,19 +40,37 @@ final class KafkaReader {
   private final KafkaProtocolClient client;
   private final int readerId;
   private final int partitionMaxBytes;
+  private final boolean fetchesAfterProgress;
+  private final Consumer<Event.Delivery> listener;
   private final Map<TopicPartition, Long> positions = new LinkedHashMap<>();
   private final Map<Integer, FetchSessionHandler> sessionsByNodeId = new HashMap<>();
   private final Set<Integer> fetchingNodeIds = new HashSet<>();
   private final Multiset<Long> deliveredCheckoutIds = HashMultiset.create();
 
   KafkaReader(KafkaProtocolClient client, int readerId, List<TopicPartition> partitions) {
+    this(client, readerId, partitions, null, delivery -> {});
+  }
+
+  /** With a {@code fetchInterval}, it fetches only that often, and as much as a stock consumer. */
+  KafkaReader(
+      KafkaProtocolClient client,
+      int readerId,
+      List<TopicPartition> partitions,
+      @Nullable Duration fetchInterval,
+      Consumer<Event.Delivery> listener) {
+    this.listener = listener;
+    fetchesAfterProgress = fetchInterval == null;
     this.context = client.context;
     this.client = client;
     this.readerId = readerId;
-    partitionMaxBytes = context.drawElement(List.of(20_000, 1 << 20));
+    partitionMaxBytes =
+        fetchInterval != null ? 1 << 20 : context.drawElement(List.of(20_000, 1 << 20));
     partitions.forEach(partition -> positions.put(partition, 0L));
     context.recordEvent(new Event.Subscription(context.createTimestamp(), readerId));
-    client.getLoop().scheduleRepeating(POLL_INTERVAL.toNanos(), this::sendFetches);
+    client
+        .getLoop()
+        .scheduleRepeating(
+            Objects.requireNonNullElse(fetchInterval, POLL_INTERVAL).toNanos(), this::sendFetches);
   }
 
   int countRecords(long checkoutId) {
@@ -95,8 +115,9 @@ final class KafkaReader {
         sessionsByNodeId.computeIfAbsent(
             nodeId, id -> new FetchSessionHandler(new LogContext(), id));
     FetchSessionHandler.Builder builder = session.newBuilder();
-    Map<TopicPartition, Long> fetchOffsets = new HashMap<>(positions);
+    Map<TopicPartition, Long> fetchOffsets = new HashMap<>();
     for (TopicPartition partition : partitions) {
+      fetchOffsets.put(partition, positions.get(partition));
       builder.add(
           partition,
           new FetchRequest.PartitionData(
@@ -139,7 +160,9 @@ final class KafkaReader {
                             .forEach(batch -> deliverBatch(partition, batch));
                       }
                     });
-            if (error == Errors.NONE && !positions.equals(fetchOffsets)) {
+            if (fetchesAfterProgress
+                && error == Errors.NONE
+                && !positions.entrySet().containsAll(fetchOffsets.entrySet())) {
               sendFetches();
             }
           }
@@ -152,7 +175,7 @@ final class KafkaReader {
       if (record.offset() >= position && !batch.isControlBatch()) {
         Event.Delivery delivery =
             Topics.parseDelivery(
-                context.createTimestamp(),
+                context,
                 readerId,
                 Topics.PERMANENT.indexOf(partition.topic()),
                 partition.partition(),
@@ -160,6 +183,7 @@ final class KafkaReader {
                 record.value());
         deliveredCheckoutIds.add(delivery.checkoutId());
         context.recordEvent(delivery);
+        listener.accept(delivery);
       }
     }
     positions.put(partition, batch.nextOffset());

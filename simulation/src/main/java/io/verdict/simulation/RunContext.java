@@ -24,6 +24,9 @@ final class RunContext {
   final RandomGenerator random;
   final MemoryHistory history = new MemoryHistory();
 
+  /** The size of each record of a checkout, by its index. If it is empty, sizes are random. */
+  List<Integer> valueSizes = List.of();
+
   private final @Nullable Consumer<String> traceOutput;
   private final Map<String, Long> counters = new TreeMap<>();
 
@@ -74,6 +77,10 @@ final class RunContext {
   Duration drawDuration(double minMillis, double maxMillis) {
     double millis = minMillis * StrictMath.pow(maxMillis / minMillis, random.nextDouble());
     return Duration.ofNanos((long) (millis * 1e6));
+  }
+
+  double drawExponential(double mean) {
+    return -StrictMath.log(1 - random.nextDouble()) * mean;
   }
 
   /** Runs {@code action} outside any process, once per {@code interval}. */

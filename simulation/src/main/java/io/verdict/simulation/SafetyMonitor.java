@@ -43,9 +43,13 @@ final class SafetyMonitor {
   private record Cursor(SimulatedProcess process, Replica replica, long appliedIndex) {}
 
   SafetyMonitor(RunContext context, SimulatedCluster cluster) {
+    this(context, cluster, INSPECTION_INTERVAL);
+  }
+
+  SafetyMonitor(RunContext context, SimulatedCluster cluster, Duration inspectionInterval) {
     this.context = context;
     this.cluster = cluster;
-    context.scheduleRepeating(INSPECTION_INTERVAL, this::inspectReplicas);
+    context.scheduleRepeating(inspectionInterval, this::inspectReplicas);
   }
 
   /** Checks that no message contradicts an outcome that an earlier message stated. */

@@ -17,6 +17,7 @@ import io.verdict.server.partition.Partition;
 import io.verdict.server.raft.Replica;
 import io.verdict.testkit.simulator.SimulatedDisk;
 import io.verdict.testkit.simulator.SimulatedKeyValueStores;
+import io.verdict.testkit.simulator.SimulatedMachine;
 import io.verdict.testkit.simulator.SimulatedProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One machine: its disk, and the successive runs of a real {@link Node} on it. */
@@ -41,7 +43,9 @@ final class SimulatedNode {
   private Map<Long, SimulatedKeyValueStores> storesByGeneration = new TreeMap<>();
 
   private @Nullable SimulatedProcess process;
-  private @Nullable KafkaNode kafkaNode;
+  private @Nullable Node runningNode;
+  private @Nullable SimulatedMachine machine;
+  private IntSupplier loopCounts;
   private long startNanos;
 
   private List<NodeLoop> loops = List.of();
@@ -57,6 +61,17 @@ final class SimulatedNode {
     this.config = config;
     this.components = components;
     this.disk = new SimulatedDisk(context.simulator);
+    loopCounts = () -> context.random.nextInt(1, 4);
+  }
+
+  /** Gives the next processes costs, and the limits of {@code newMachine}. */
+  void setMachine(SimulatedMachine newMachine) {
+    machine = newMachine;
+  }
+
+  /** Replaces the random loop count of the next processes. */
+  void setLoopCount(int loopCount) {
+    loopCounts = () -> loopCount;
   }
 
   /** Sets the configuration of the next process. */
@@ -85,7 +100,14 @@ final class SimulatedNode {
   }
 
   KafkaNode getKafkaNode() {
-    return requireNonNull(kafkaNode);
+    return requireNonNull(runningNode).getKafkaNode();
+  }
+
+  /** Returns the objects from which everything on the running process's heap is reachable. */
+  List<Object> getHeapRoots() {
+    List<Object> roots = getProcess().getHeapRoots();
+    roots.add(requireNonNull(runningNode));
+    return roots;
   }
 
   long getStartNanos() {
@@ -130,9 +152,9 @@ final class SimulatedNode {
     if (isAlive()) {
       return;
     }
-    int loopCount = context.random.nextInt(1, 4);
+    int loopCount = loopCounts.getAsInt();
     context.writeTrace("start %s, loopCount=%d", this, loopCount);
-    SimulatedProcess started = context.simulator.startProcess(getHost(), loopCount);
+    SimulatedProcess started = context.simulator.startProcess(getHost(), loopCount, machine);
     process = started;
     startNanos = context.getNowNanos();
     loops = List.of();
@@ -146,7 +168,8 @@ final class SimulatedNode {
         shard ->
             storesByGeneration
                 .computeIfAbsent(
-                    countDiscardedLogs(), generation -> new SimulatedKeyValueStores(context.random))
+                    countDiscardedLogs(),
+                    generation -> new SimulatedKeyValueStores(context.random, context.simulator))
                 .openStore(shard);
     Node node;
     try {
@@ -158,7 +181,7 @@ final class SimulatedNode {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-    kafkaNode = node.getKafkaNode();
+    runningNode = node;
     context
         .simulator
         .getNetwork()

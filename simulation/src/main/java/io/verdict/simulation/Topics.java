@@ -62,15 +62,24 @@ final class Topics {
     return value;
   }
 
+  /** Returns a value of the size that {@code context} sets. Zeros take no memory on a disk. */
+  static byte[] createValue(RunContext context, long checkoutId, int attempt, int recordIndex) {
+    byte[] value = createValue(checkoutId, attempt, recordIndex);
+    return recordIndex >= 0 && recordIndex < context.valueSizes.size()
+        ? Arrays.copyOf(value, context.valueSizes.get(recordIndex))
+        : value;
+  }
+
   static Delivery parseDelivery(
-      long timeNanos, int reader, int topic, int partition, long offset, ByteBuffer value) {
+      RunContext context, int reader, int topic, int partition, long offset, ByteBuffer value) {
     ByteBuffer header = value.duplicate();
     long checkoutId = header.getLong();
     int attempt = header.getInt();
     int recordIndex = header.getInt();
-    boolean intact = value.equals(ByteBuffer.wrap(createValue(checkoutId, attempt, recordIndex)));
+    boolean intact =
+        value.equals(ByteBuffer.wrap(createValue(context, checkoutId, attempt, recordIndex)));
     return new Delivery(
-        timeNanos,
+        context.createTimestamp(),
         checkoutId,
         attempt,
         recordIndex,

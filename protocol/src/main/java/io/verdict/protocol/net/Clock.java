@@ -2,6 +2,9 @@ package io.verdict.protocol.net;
 
 /** The only source of time for state machines. */
 public interface Clock {
+  /** The part of a loop iteration beyond this duration counts as a pause. */
+  long MAX_ACTIVE_GAP_NANOS = 100_000_000;
+
   /** Returns monotonic time. It is never negative, and unrelated to any other process's value. */
   long getMonotonicNanos();
 

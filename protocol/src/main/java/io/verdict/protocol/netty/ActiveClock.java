@@ -1,13 +1,13 @@
 package io.verdict.protocol.netty;
 
+import io.verdict.protocol.net.Clock;
+
 /**
  * Monotonic time that stops while a loop is not running. The loop ticks it at least once per {@link
  * #TICK_INTERVAL_NANOS}, so a much longer gap is a pause. Any thread may read it.
  */
 final class ActiveClock {
-  static final long TICK_INTERVAL_NANOS = 50_000_000;
-
-  private static final long MAX_GAP_NANOS = 2 * TICK_INTERVAL_NANOS;
+  static final long TICK_INTERVAL_NANOS = Clock.MAX_ACTIVE_GAP_NANOS / 2;
 
   private record Tick(long monotonicNanos, long activeNanos) {}
 
@@ -23,6 +23,7 @@ final class ActiveClock {
 
   long getActiveNanos(long monotonicNanos) {
     Tick tick = lastTick;
-    return tick.activeNanos + Math.min(monotonicNanos - tick.monotonicNanos, MAX_GAP_NANOS);
+    return tick.activeNanos
+        + Math.min(monotonicNanos - tick.monotonicNanos, Clock.MAX_ACTIVE_GAP_NANOS);
   }
 }

@@ -14,6 +14,7 @@ import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.LoopPacer;
 import io.verdict.protocol.net.PacketCounts;
 import io.verdict.protocol.security.Authenticator;
 import io.verdict.protocol.security.Credentials;
@@ -40,9 +41,6 @@ public final class NettyLoop implements EventLoop {
    * neither I/O nor the repeating timers, which enforce deadlines and send heartbeats.
    */
   private static final long MAX_TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
-  /** Interrupting a shorter pacing wait costs more packets than it saves time. */
-  private static final long MAX_URGENT_DELAY_NANOS = 2_500_000;
 
   @SuppressWarnings("UnnecessaryLambda") // Compared by identity.
   private static final Runnable END_OF_BATCH = () -> {};
@@ -294,7 +292,7 @@ public final class NettyLoop implements EventLoop {
 
   /** Parks outside epoll, so that no I/O wakes this thread. Returns the duration of the wait. */
   private long waitForNextIteration(long startNanos, long waitNanos) {
-    boolean runsUrgentTasks = waitNanos > MAX_URGENT_DELAY_NANOS;
+    boolean runsUrgentTasks = waitNanos > LoopPacer.MAX_URGENT_DELAY_NANOS;
     long elapsedNanos = 0;
     while (elapsedNanos < waitNanos) {
       needsUnpark = runsUrgentTasks;

@@ -16,6 +16,7 @@ import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.LoopPacer;
 import io.verdict.protocol.net.Network;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.PacketCounts;

@@ -2,6 +2,7 @@ package io.verdict.protocol.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.protocol.net.LoopPacer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;

@@ -29,7 +29,7 @@ final class SimulatedConnection implements Connection {
   private final List<Frame> unflushedFrames = new ArrayList<>();
 
   /** Null at the accepting end until it opens. */
-  private @Nullable ConnectionHandler handler;
+  @Nullable ConnectionHandler handler;
 
   private @Nullable SimulatedConnection remoteEnd;
   private @Nullable Peer peer;
@@ -75,11 +75,9 @@ final class SimulatedConnection implements Connection {
     byte[] bytes = MessageCodec.INSTANCE.encode(message, Versions.LATEST);
     TransportRules.checkMessageSize(message, bytes.length);
     simulator.addToTrace(Arrays.hashCode(bytes));
+    simulator.chargeThread(Costs.getMessageNanos(bytes.length), 0);
     long extraDelayNanos =
-        simulator
-            .getNetwork()
-            .getInterceptor()
-            .interceptMessage(getLocalHost(), getRemoteHost(), message);
+        simulator.getNetwork().interceptMessage(getLocalHost(), getRemoteHost(), message);
     if (extraDelayNanos == SimulatedNetwork.Interceptor.DROP) {
       return;
     }
@@ -100,7 +98,7 @@ final class SimulatedConnection implements Connection {
 
   @Override
   public boolean isWritable() {
-    return !closed && unreadBytes <= TransportRules.HIGH_WATERMARK_BYTES;
+    return !closed && unreadBytes * getScale() <= TransportRules.HIGH_WATERMARK_BYTES;
   }
 
   @Override
@@ -152,6 +150,13 @@ final class SimulatedConnection implements Connection {
     closeWithReason(CloseReason.LOST, "Connection reset");
   }
 
+  /** A scaled run has fewer clients, but as many connections between nodes, with fewer bytes. */
+  private long getScale() {
+    return remoteEnd == null
+        ? 1
+        : Math.min(getProcess().getScale(), remoteEnd.getProcess().getScale());
+  }
+
   private Peer describeLocalEnd() {
     return new Peer(
         loop.process.getIdentity(), Peer.ANONYMOUS, loop.loopIndex, loop.process.getLoops().size());
@@ -171,7 +176,7 @@ final class SimulatedConnection implements Connection {
     simulator.getNetwork().addConnection(accepted);
     accepted.remoteEnd = this;
     remoteEnd = accepted;
-    remoteLoop.addNetworkEvent(() -> accepted.acceptHandshake(listener, localPeer));
+    remoteLoop.addNetworkEvent(accepted, 0, () -> accepted.acceptHandshake(listener, localPeer));
   }
 
   private void acceptHandshake(SimulatedNetwork.Listener listener, Peer remotePeer) {
@@ -188,7 +193,9 @@ final class SimulatedConnection implements Connection {
       return;
     }
     output.sendPacket(
-        () -> initiator.loop.addNetworkEvent(() -> initiator.completeHandshake(localPeer)));
+        () ->
+            initiator.loop.addNetworkEvent(
+                initiator, 0, () -> initiator.completeHandshake(localPeer)));
     handler = listener.handlerForLoop().apply(loop.loopIndex);
     completeHandshake(remotePeer);
   }
@@ -209,11 +216,21 @@ final class SimulatedConnection implements Connection {
       return;
     }
     SimulatedConnection receiver = requireNonNull(remoteEnd);
-    long delayNanos = output.drawDelayNanos();
+    long byteCount = 0;
+    for (Frame frame : unflushedFrames) {
+      byteCount += frame.bytes.length;
+    }
+    long delayNanos =
+        output.drawDelayNanos()
+            + output.chargeWrite(getProcess(), receiver.getProcess(), byteCount);
     for (Frame frame : unflushedFrames) {
       output.sendPacket(
           delayNanos + frame.extraDelayNanos,
-          () -> receiver.loop.addNetworkEvent(() -> receiver.receiveFrame(frame.bytes)));
+          () ->
+              receiver.loop.addNetworkEvent(
+                  receiver,
+                  frame.bytes.length * getScale(),
+                  () -> receiver.receiveFrame(frame.bytes)));
     }
     unflushedFrames.clear();
   }
@@ -224,6 +241,7 @@ final class SimulatedConnection implements Connection {
       return;
     }
     lastReceiveNanos = loop.getActiveNanos();
+    loop.chargeReceivedMessage(bytes.length);
     Message message = MessageCodec.INSTANCE.decode(bytes);
     if (TransportRules.isPermitted(getPeer(), message)) {
       requireNonNull(handler).onMessage(this, message);
@@ -233,7 +251,7 @@ final class SimulatedConnection implements Connection {
   }
 
   private void receiveClose(CloseReason reason, String detail) {
-    loop.addNetworkEvent(() -> closeWithReason(reason, detail));
+    loop.addNetworkEvent(this, 0, () -> closeWithReason(reason, detail));
   }
 
   private void closeWithReason(CloseReason reason, String detail) {

@@ -229,6 +229,7 @@ public final class SimulatedDisk implements Disk {
       throw new NoSuchFileException(directory);
     }
     journal.syncDirectory(inode);
+    chargeSync();
   }
 
   @Override
@@ -259,7 +260,14 @@ public final class SimulatedDisk implements Disk {
     generation++;
   }
 
+  private void chargeSync() {
+    if (simulator.currentThread != null) {
+      simulator.currentThread.addSync();
+    }
+  }
+
   private void beginOperation(DiskOperation operation) {
+    simulator.chargeThread(0, Costs.FILE_OPERATION_NANOS);
     SuspendableTask.awaitOperation(operation);
     // The finally blocks of a crashed task still run, and must have no effect.
     if (simulator.currentProcess != null && !simulator.currentProcess.isAlive()) {
@@ -323,6 +331,9 @@ public final class SimulatedDisk implements Disk {
       }
       byte[] bytes = new byte[(int) length];
       source.get(bytes);
+      if (simulator.currentThread != null) {
+        simulator.currentThread.addDiskWrite(length);
+      }
       if (length > 0) {
         file.write(position, bytes);
       }
@@ -336,7 +347,9 @@ public final class SimulatedDisk implements Disk {
       readCount++;
       SuspendableTask.awaitOperation(DiskOperation.FILE_READ);
       checkOpen();
-      return file.getContents().read(position, target);
+      int byteCount = file.getContents().read(position, target);
+      simulator.chargeThread(byteCount * Costs.FILE_BYTE_NANOS, Costs.FILE_OPERATION_NANOS);
+      return byteCount;
     }
 
     @Override
@@ -357,6 +370,7 @@ public final class SimulatedDisk implements Disk {
       beginOperation(DiskOperation.SYNC);
       checkOpen();
       syncCount++;
+      chargeSync();
       if (nextSyncFails) {
         nextSyncFails = false;
         file.syncPartially(simulator.getRandom());

@@ -21,10 +21,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SimulatedKeyValueStores implements KeyValueStore.Factory {
   private final RandomGenerator random;
+  private final @Nullable Simulator simulator;
   private final Map<Integer, Store> storesByShard = new TreeMap<>();
 
+  /** Creates stores whose operations are free. */
   public SimulatedKeyValueStores(RandomGenerator random) {
+    this(random, null);
+  }
+
+  /** Creates stores that charge the calling thread of {@code simulator} for each key. */
+  public SimulatedKeyValueStores(RandomGenerator random, @Nullable Simulator simulator) {
     this.random = random;
+    this.simulator = simulator;
   }
 
   @Override
@@ -41,10 +49,10 @@ public final class SimulatedKeyValueStores implements KeyValueStore.Factory {
 
   /** Returns an independent copy of the flushed contents, as in a backup of the directory. */
   public SimulatedKeyValueStores createCopy() {
-    SimulatedKeyValueStores copy = new SimulatedKeyValueStores(random);
+    SimulatedKeyValueStores copy = new SimulatedKeyValueStores(random, simulator);
     storesByShard.forEach(
         (shard, store) -> {
-          Store storeCopy = new Store();
+          Store storeCopy = copy.new Store();
           store.tables.forEach(
               (tableId, table) -> storeCopy.openTable(tableId).flushed.putAll(table.flushed));
           copy.storesByShard.put(shard, storeCopy);
@@ -58,6 +66,12 @@ public final class SimulatedKeyValueStores implements KeyValueStore.Factory {
         .flatMap(store -> store.tables.values().stream())
         .mapToLong(table -> table.flushed.size() + table.unflushed.size())
         .sum();
+  }
+
+  private void chargeWork(long nanos) {
+    if (simulator != null) {
+      simulator.chargeThread((double) nanos, 0);
+    }
   }
 
   private static final class Table {
@@ -82,7 +96,7 @@ public final class SimulatedKeyValueStores implements KeyValueStore.Factory {
     }
   }
 
-  private static final class Store implements KeyValueStore {
+  private final class Store implements KeyValueStore {
     final Map<Long, Table> tables = new TreeMap<>();
 
     Table openTable(long tableId) {
@@ -105,12 +119,16 @@ public final class SimulatedKeyValueStores implements KeyValueStore.Factory {
     public void putEntries(long tableId, Iterable<Entry> entries) {
       SuspendableTask.awaitOperation(DiskOperation.STORE_WRITE);
       Table table = openTable(tableId);
-      entries.forEach(entry -> table.unflushed.put(entry.key(), entry.value()));
+      for (Entry entry : entries) {
+        table.unflushed.put(entry.key(), entry.value());
+        chargeWork(Costs.STORE_WRITE_NANOS);
+      }
     }
 
     @Override
     public List<byte @Nullable []> getValues(long tableId, List<byte[]> keys) {
       SuspendableTask.awaitOperation(DiskOperation.STORE_READ);
+      chargeWork(keys.size() * Costs.STORE_READ_NANOS);
       Table table = tables.get(tableId);
       List<byte @Nullable []> values = new ArrayList<>();
       for (byte[] key : keys) {
@@ -128,6 +146,7 @@ public final class SimulatedKeyValueStores implements KeyValueStore.Factory {
       for (long byteCount = 0; key != null && byteCount < maxBytes; ) {
         byte[] value = requireNonNull(table.getValue(key));
         entries.add(new Entry(key, value));
+        chargeWork(Costs.STORE_READ_NANOS);
         byteCount += key.length + value.length;
         key = table.getCeilingKey(Arrays.copyOf(key, key.length + 1));
       }

@@ -1,5 +1,6 @@
 package io.verdict.testkit.simulator;
 
+import com.google.common.collect.Sets;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
@@ -7,21 +8,32 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.PacketCounts;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** An event loop whose iterations start after a short random delay, and by default take no time. */
-final class SimulatedLoop implements EventLoop {
-  private static final long MIN_WAKEUP_NANOS = 1_000;
-  private static final long MAX_WAKEUP_NANOS = 100_000;
+sealed class SimulatedLoop implements EventLoop permits MeteredLoop {
+  static final long MIN_WAKEUP_NANOS = 1_000;
+  static final long MAX_WAKEUP_NANOS = 100_000;
 
+  /** Something that {@code socket} has received, and the real bytes that it stands for. */
+  record NetworkEvent(Object socket, long byteCount, Runnable action) implements Runnable {
+    @Override
+    public void run() {
+      action.run();
+    }
+  }
+
+  final Simulator simulator;
   final SimulatedProcess process;
   final int loopIndex;
+  final Queue<NetworkEvent> networkEvents = new ArrayDeque<>();
+  final Queue<Runnable> tasks = new ArrayDeque<>();
 
-  private final Simulator simulator;
   private final RandomGenerator random;
-  private final Queue<Runnable> networkEvents = new ArrayDeque<>();
-  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Set<SimulatedTimer> activeTimers = Sets.newIdentityHashSet();
   private final Queue<Runnable> beforeFlushTasks = new ArrayDeque<>();
   private final Queue<Runnable> flushTasks = new ArrayDeque<>();
   private boolean iterationScheduled;
@@ -72,7 +84,7 @@ final class SimulatedLoop implements EventLoop {
 
   @Override
   public void execute(Runnable task) {
-    addTask(tasks, task);
+    simulator.sendToThread(() -> addTask(tasks, task));
   }
 
   @Override
@@ -99,36 +111,63 @@ final class SimulatedLoop implements EventLoop {
     stallEndNanos = simulator.getNowNanos() + duration.toNanos();
   }
 
-  void addNetworkEvent(Runnable event) {
-    addTask(networkEvents, event);
+  void addNetworkEvent(Object socket, long byteCount, Runnable action) {
+    addTask(networkEvents, new NetworkEvent(socket, byteCount, action));
   }
 
   void addFlushTask(Runnable task) {
     addTask(flushTasks, task);
   }
 
-  private void addTask(Queue<Runnable> queue, Runnable task) {
+  void chargeReceivedMessage(int byteCount) {}
+
+  void collectHeapRoots(List<Object> roots) {
+    roots.addAll(tasks);
+    roots.addAll(beforeFlushTasks);
+    activeTimers.forEach(timer -> roots.add(timer.task));
+  }
+
+  boolean isStalled() {
+    return simulator.getNowNanos() < stallEndNanos;
+  }
+
+  boolean hasPendingTasks() {
+    return !(networkEvents.isEmpty()
+        && tasks.isEmpty()
+        && beforeFlushTasks.isEmpty()
+        && flushTasks.isEmpty());
+  }
+
+  <T extends Runnable> void addTask(Queue<T> queue, T task) {
     if (process.isAlive()) {
       queue.add(task);
       scheduleIteration();
     }
   }
 
-  private void scheduleIteration() {
+  void scheduleIteration() {
     if (!iterationScheduled) {
       iterationScheduled = true;
-      process.scheduleTask(
-          simulator.drawNanos(MIN_WAKEUP_NANOS, MAX_WAKEUP_NANOS), this::runIteration);
+      scheduleWakeUp();
     }
   }
 
-  private void runIteration() {
-    if (simulator.getNowNanos() < stallEndNanos) {
+  void scheduleWakeUp() {
+    process.scheduleTask(
+        simulator.drawNanos(MIN_WAKEUP_NANOS, MAX_WAKEUP_NANOS), this::runIterationAfterStall);
+  }
+
+  private void runIterationAfterStall() {
+    if (isStalled()) {
       process.scheduleTask(
           Math.min(stallEndNanos - simulator.getNowNanos(), SimulatedWorker.STALL_POLL_NANOS),
-          this::runIteration);
-      return;
+          this::runIterationAfterStall);
+    } else {
+      runIteration();
     }
+  }
+
+  void runIteration() {
     int eventCount = networkEvents.size();
     long costNanos = eventCount * process.messageCostNanos;
     cpuNanos += costNanos;
@@ -142,15 +181,19 @@ final class SimulatedLoop implements EventLoop {
   private void completeIteration(int eventCount) {
     runTasks(networkEvents, eventCount);
     runTasks(tasks, tasks.size());
-    runTasks(beforeFlushTasks, Integer.MAX_VALUE);
-    runTasks(flushTasks, Integer.MAX_VALUE);
+    runFlushTasks();
     iterationScheduled = false;
     if (!networkEvents.isEmpty() || !tasks.isEmpty()) {
       scheduleIteration();
     }
   }
 
-  private void runTasks(Queue<Runnable> queue, int maxTaskCount) {
+  void runFlushTasks() {
+    runTasks(beforeFlushTasks, Integer.MAX_VALUE);
+    runTasks(flushTasks, Integer.MAX_VALUE);
+  }
+
+  private void runTasks(Queue<? extends Runnable> queue, int maxTaskCount) {
     for (int count = 0; count < maxTaskCount && !queue.isEmpty() && process.isAlive(); count++) {
       queue.remove().run();
     }
@@ -167,11 +210,14 @@ final class SimulatedLoop implements EventLoop {
       this.delayNanos = Math.max(delayNanos, 0);
       this.task = task;
       this.repeating = repeating;
+      activeTimers.add(this);
+      simulator.chargeThread(Costs.TIMER_NANOS, 0);
     }
 
     @Override
     public void cancel() {
       cancelled = true;
+      activeTimers.remove(this);
     }
 
     SimulatedTimer start() {
@@ -198,6 +244,8 @@ final class SimulatedLoop implements EventLoop {
         task.run();
         if (repeating) {
           start();
+        } else {
+          activeTimers.remove(this);
         }
       }
     }

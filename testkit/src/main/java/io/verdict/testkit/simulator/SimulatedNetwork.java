@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -172,8 +173,27 @@ public final class SimulatedNetwork {
         + sendDelayNanosByHost.getOrDefault(sourceHost, 0L);
   }
 
-  Interceptor getInterceptor() {
-    return interceptor;
+  /** Calls the interceptor, whose instructions are not the sender's. */
+  long interceptMessage(String sourceHost, String targetHost, Message message) {
+    long startCount = InstructionCounter.count;
+    long delayNanos = interceptor.interceptMessage(sourceHost, targetHost, message);
+    if (simulator.currentThread != null) {
+      simulator.currentThread.exemptInstructions(InstructionCounter.count - startCount);
+    }
+    return delayNanos;
+  }
+
+  void collectHandlers(SimulatedProcess process, List<Object> handlers) {
+    for (SimulatedConnection connection : connections) {
+      if (connection.getProcess() == process && connection.handler != null) {
+        handlers.add(connection.handler);
+      }
+    }
+    for (SimulatedSocket socket : sockets) {
+      if (socket.loop.process == process && socket.handler != null) {
+        handlers.add(socket.handler);
+      }
+    }
   }
 
   int allocateConnectionId() {

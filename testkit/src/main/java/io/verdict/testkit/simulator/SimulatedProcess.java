@@ -28,6 +28,7 @@ public final class SimulatedProcess implements Network, Worker.Factory {
 
   private final Simulator simulator;
   private final String host;
+  private final @Nullable ProcessResources resources;
   private final List<SimulatedLoop> loops = new ArrayList<>();
   private final List<SimulatedWorker> workers = new ArrayList<>();
   private final Map<String, Long> stallEndNanosByWorkerPrefix = new TreeMap<>();
@@ -52,14 +53,19 @@ public final class SimulatedProcess implements Network, Worker.Factory {
   private long pauseStartNanos;
   private long totalPausedNanos;
 
-  SimulatedProcess(Simulator simulator, String host, int loopCount) {
+  SimulatedProcess(
+      Simulator simulator, String host, int loopCount, @Nullable SimulatedMachine machine) {
     this.simulator = simulator;
     this.host = host;
+    resources = machine == null ? null : new ProcessResources(simulator, this, machine);
     anchorTrueNanos = simulator.getNowNanos();
     anchorMonotonicNanos = simulator.drawNanos(0, MAX_INITIAL_MONOTONIC_NANOS);
     wallClockOffsetNanos = anchorTrueNanos - anchorMonotonicNanos;
     for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
-      loops.add(new SimulatedLoop(simulator, this, loopIndex));
+      loops.add(
+          resources == null
+              ? new SimulatedLoop(simulator, this, loopIndex)
+              : new MeteredLoop(simulator, this, loopIndex, resources));
     }
   }
 
@@ -86,7 +92,10 @@ public final class SimulatedProcess implements Network, Worker.Factory {
 
   @Override
   public Worker createWorker(String name) {
-    SimulatedWorker worker = new SimulatedWorker(simulator, this, name);
+    SimulatedWorker worker =
+        resources == null
+            ? new SimulatedWorker(simulator, this, name)
+            : new MeteredWorker(simulator, this, name, resources);
     workers.add(worker);
     return worker;
   }
@@ -98,6 +107,20 @@ public final class SimulatedProcess implements Network, Worker.Factory {
 
   public String getHost() {
     return host;
+  }
+
+  /** Returns null if the process has no machine. */
+  public @Nullable ProcessResources getResources() {
+    return resources;
+  }
+
+  /** Returns the objects that its threads, timers and connections keep reachable. */
+  public List<Object> getHeapRoots() {
+    List<Object> roots = new ArrayList<>();
+    loops.forEach(loop -> loop.collectHeapRoots(roots));
+    workers.forEach(worker -> worker.collectHeapRoots(roots));
+    simulator.getNetwork().collectHandlers(this, roots);
+    return roots;
   }
 
   public boolean isAlive() {
@@ -226,6 +249,10 @@ public final class SimulatedProcess implements Network, Worker.Factory {
     clockRate = rate;
   }
 
+  int getScale() {
+    return resources == null ? 1 : resources.scale;
+  }
+
   long getMonotonicNanos() {
     return anchorMonotonicNanos + (long) ((simulator.getNowNanos() - anchorTrueNanos) * clockRate);
   }
@@ -275,7 +302,12 @@ public final class SimulatedProcess implements Network, Worker.Factory {
     simulator.schedule(delayNanos + jitterNanos + schedulingDelayNanos, () -> runTask(task));
   }
 
-  private void runTask(Worker.Task task) {
+  /** Returns whether a thread must be delayed even between two consecutive tasks. */
+  boolean hasSchedulingFault() {
+    return maxJitterNanos > 0 || schedulingDelayNanos > 0;
+  }
+
+  void runTask(Worker.Task task) {
     if (!alive) {
       return;
     }

@@ -27,7 +27,7 @@ public final class SimulatedSocket {
   final SimulatedLoop loop;
   private final Simulator simulator;
   private final SimulatedStream output;
-  private @Nullable Handler handler;
+  @Nullable Handler handler;
   private @Nullable SimulatedSocket remoteEnd;
   private boolean isClosed;
 
@@ -55,7 +55,8 @@ public final class SimulatedSocket {
   public void sendFrame(ByteBuffer frame) {
     if (!isClosed) {
       simulator.addToTrace(frame.remaining());
-      sendEvent(remote -> remote.receiveFrame(frame));
+      simulator.chargeThread(Costs.getMessageNanos(frame.remaining()), 0);
+      sendEvent(frame.remaining(), remote -> remote.receiveFrame(frame));
     }
   }
 
@@ -68,7 +69,7 @@ public final class SimulatedSocket {
     if (!isClosed) {
       isClosed = true;
       simulator.getNetwork().sockets.remove(this);
-      sendEvent(SimulatedSocket::close);
+      sendEvent(0, SimulatedSocket::close);
       if (handler != null) {
         loop.execute(handler::onClose);
       }
@@ -86,7 +87,7 @@ public final class SimulatedSocket {
     if (listener == null || acceptor == null) {
       new SimulatedStream(
               simulator, /* sourceHost= */ output.targetHost, /* targetHost= */ output.sourceHost)
-          .sendPacket(() -> loop.addNetworkEvent(this::close));
+          .sendPacket(() -> loop.addNetworkEvent(this, 0, this::close));
       return;
     }
     int loopIndex = simulator.getRandom().nextInt(listener.process().getLoops().size());
@@ -95,6 +96,8 @@ public final class SimulatedSocket {
     accepted.remoteEnd = this;
     remoteEnd = accepted;
     accepted.loop.addNetworkEvent(
+        accepted,
+        0,
         () -> {
           accepted.handler = accepted.isClosed ? null : acceptor.acceptSocket(loopIndex, accepted);
           if (accepted.handler == null) {
@@ -103,18 +106,22 @@ public final class SimulatedSocket {
         });
   }
 
-  private void sendEvent(Consumer<SimulatedSocket> event) {
+  private void sendEvent(int byteCount, Consumer<SimulatedSocket> event) {
+    long queueNanos =
+        remoteEnd == null ? 0 : output.chargeWrite(loop.process, remoteEnd.loop.process, byteCount);
     output.sendPacket(
+        output.drawDelayNanos() + queueNanos,
         () -> {
           SimulatedSocket remote = remoteEnd;
           if (remote != null) {
-            remote.loop.addNetworkEvent(() -> event.accept(remote));
+            remote.loop.addNetworkEvent(remote, byteCount, () -> event.accept(remote));
           }
         });
   }
 
   private void receiveFrame(ByteBuffer frame) {
     if (!isClosed) {
+      loop.chargeReceivedMessage(frame.remaining());
       requireNonNull(handler).onFrame(frame);
     }
   }

@@ -3,11 +3,12 @@ package io.verdict.testkit.simulator;
 import io.verdict.runtime.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Runs each task at the instant when it would have finished, which is after any disk stall. */
-final class SimulatedWorker implements Worker {
+sealed class SimulatedWorker implements Worker permits MeteredWorker {
   private static final long MIN_TASK_NANOS = 50_000;
   private static final long MAX_TASK_NANOS = 1_000_000;
 
@@ -15,8 +16,8 @@ final class SimulatedWorker implements Worker {
   static final long STALL_POLL_NANOS = 100_000_000;
 
   final String name;
-  private final Simulator simulator;
-  private final SimulatedProcess process;
+  final Simulator simulator;
+  final SimulatedProcess process;
 
   /** Includes the running task, so the worker is scheduled exactly while this is not empty. */
   private final Queue<Task> tasks = new ArrayDeque<>();
@@ -32,18 +33,29 @@ final class SimulatedWorker implements Worker {
 
   @Override
   public void submit(Task task) {
-    tasks.add(task);
-    if (tasks.size() == 1) {
-      scheduleNextTask();
-    }
+    simulator.sendToThread(
+        () -> {
+          tasks.add(task);
+          if (tasks.size() == 1) {
+            scheduleNextTask();
+          }
+        });
   }
 
-  private void scheduleNextTask() {
+  void collectHeapRoots(List<Object> roots) {
+    roots.addAll(tasks);
+  }
+
+  long drawTaskDelayNanos() {
+    return simulator.drawNanos(MIN_TASK_NANOS, MAX_TASK_NANOS);
+  }
+
+  void scheduleNextTask() {
     process.scheduleTask(
         (suspendedTask != null
                 ? STALL_POLL_NANOS
                 : Math.min(process.getRemainingStallNanos(name), STALL_POLL_NANOS))
-            + simulator.drawNanos(MIN_TASK_NANOS, MAX_TASK_NANOS),
+            + drawTaskDelayNanos(),
         this::runNextTask);
   }
 
@@ -54,7 +66,10 @@ final class SimulatedWorker implements Worker {
   }
 
   /** Returns whether the task has ended. */
-  private boolean runFirstTask() throws IOException {
+  boolean tryRunFirstTask() throws IOException {
+    if (process.getRemainingStallNanos(name) > 0) {
+      return false;
+    }
     if (suspendedTask == null) {
       if (!process.hasStalledOperation()) {
         tasks.element().run();
@@ -65,12 +80,20 @@ final class SimulatedWorker implements Worker {
     return suspendedTask.resumeTask();
   }
 
-  private void runNextTask() throws IOException {
-    if (process.getRemainingStallNanos(name) == 0 && runFirstTask()) {
-      suspendedTask = null;
-      tasks.remove();
+  void removeFirstTask() {
+    suspendedTask = null;
+    tasks.remove();
+  }
+
+  boolean hasTasks() {
+    return !tasks.isEmpty();
+  }
+
+  void runNextTask() throws IOException {
+    if (tryRunFirstTask()) {
+      removeFirstTask();
     }
-    if (!tasks.isEmpty()) {
+    if (hasTasks()) {
       scheduleNextTask();
     }
   }

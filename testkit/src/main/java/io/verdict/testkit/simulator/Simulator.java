@@ -34,6 +34,12 @@ public final class Simulator {
   /** The process whose code is running, or null for the test's own code. */
   @Nullable SimulatedProcess currentProcess;
 
+  /** The thread whose step is running, or null if the running code has no costs. */
+  @Nullable SimulatedThread currentThread;
+
+  /** While a {@link MeteredWorker} runs a task, this collects what it sends to other threads. */
+  @Nullable List<Runnable> deferredActions;
+
   private record Event(long timeNanos, long sequence, Runnable action)
       implements Comparable<Event> {
     @Override
@@ -72,10 +78,16 @@ public final class Simulator {
     return traceHash;
   }
 
-  /** Starts a process. Network faults refer to it by {@code host}. */
+  /** Starts a process whose computation is free. Network faults refer to it by {@code host}. */
   public SimulatedProcess startProcess(String host, int loopCount) {
+    return startProcess(host, loopCount, null);
+  }
+
+  /** Starts a process that uses the cores, network interface and disk of {@code machine}. */
+  public SimulatedProcess startProcess(
+      String host, int loopCount, @Nullable SimulatedMachine machine) {
     network.setPowered(host, true);
-    return new SimulatedProcess(this, host, loopCount);
+    return new SimulatedProcess(this, host, loopCount, machine);
   }
 
   /** Runs {@code action} outside any process, after {@code delay}. */
@@ -115,6 +127,23 @@ public final class Simulator {
       runEvent(events.remove());
     }
     return true;
+  }
+
+  /** Runs {@code action}, which passes a task to a thread, once the sender has paid its costs. */
+  void sendToThread(Runnable action) {
+    if (deferredActions == null) {
+      action.run();
+    } else {
+      deferredActions.add(action);
+    }
+  }
+
+  /** Charges the running thread; see {@link Costs} for work and overhead. */
+  void chargeThread(double workNanos, long overheadNanos) {
+    if (currentThread != null) {
+      currentThread.addWork(workNanos);
+      currentThread.addOverhead(overheadNanos);
+    }
   }
 
   SplittableRandom splitRandom() {

@@ -1,4 +1,4 @@
-package io.verdict.protocol.netty;
+package io.verdict.protocol.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

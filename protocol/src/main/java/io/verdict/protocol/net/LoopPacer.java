@@ -1,4 +1,4 @@
-package io.verdict.protocol.netty;
+package io.verdict.protocol.net;
 
 /**
  * Chooses the minimum interval between iterations.
@@ -8,7 +8,10 @@ package io.verdict.protocol.netty;
  * has to wait for one. A lightly loaded loop does not wait. See
  * journal/decisions/event-loop-pacing.md.
  */
-final class LoopPacer {
+public final class LoopPacer {
+  /** Interrupting a shorter wait for an urgent task costs more packets than it saves time. */
+  public static final long MAX_URGENT_DELAY_NANOS = 2_500_000;
+
   private static final long WINDOW_NANOS = 50_000_000;
 
   // Without contention, the interval rises linearly between two event rates.
@@ -36,23 +39,23 @@ final class LoopPacer {
   private double meanDelayNanos;
   private long intervalNanos;
 
-  LoopPacer(long maxIntervalNanos) {
+  public LoopPacer(long maxIntervalNanos) {
     this.maxIntervalNanos = maxIntervalNanos;
   }
 
   /** Returns how long to wait after an iteration. A wait of 1 ns only samples the wake-up delay. */
-  long getWaitNanos(long iterationNanos) {
+  public long getWaitNanos(long iterationNanos) {
     return Math.max(intervalNanos - iterationNanos, isBusy && windowDelayCount == 0 ? 1 : 0);
   }
 
   /** Records by how much a wait took longer than requested. */
-  void recordWakeUpDelay(long delayNanos) {
+  public void recordWakeUpDelay(long delayNanos) {
 
     windowDelayNanos += Math.max(0, Math.min(delayNanos, MAX_DELAY_NANOS));
     windowDelayCount++;
   }
 
-  void recordEvents(int eventCount, long nowNanos) {
+  public void recordEvents(int eventCount, long nowNanos) {
     windowEventCount += eventCount;
     long elapsedNanos = nowNanos - windowStartNanos;
     if (elapsedNanos >= WINDOW_NANOS) {

@@ -1,0 +1,97 @@
+package io.verdict.simulation;
+
+import io.verdict.testkit.simulator.Simulator;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.github.jamm.FieldAndClassFilter;
+import org.github.jamm.Filters;
+import org.github.jamm.MemoryMeter;
+import org.github.jamm.listeners.NoopMemoryMeterListener;
+import org.github.jamm.strategies.MemoryMeterStrategies;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/**
+ * Estimates the nodes' heaps by walking their reachable objects, so no structure needs to report
+ * its size. Growth since the idle state is multiplied by the scale.
+ */
+final class HeapMonitor {
+  /** Besides the node that was closest to its limit. A walk costs about a second of simulation. */
+  private static final int NODES_PER_SAMPLE = 2;
+
+  private static final FieldAndClassFilter SINGLETONS = Filters.IGNORE_KNOWN_SINGLETONS;
+
+  private static final MemoryMeter METER =
+      new MemoryMeter(
+          MemoryMeterStrategies.getInstance().getStrategy(List.of(MemoryMeter.Guess.SPECIFICATION)),
+          type -> isOutsideNode(type) || SINGLETONS.ignore(type),
+          Filters.getFieldFilters(true, false, true),
+          NoopMemoryMeterListener.FACTORY);
+
+  private final List<SimulatedNode> nodes;
+  private final int scale;
+  private final ToLongFunction<SimulatedNode> getLimitBytes;
+  private final Map<Boolean, Long> idleBytesByRole = new HashMap<>();
+  private final long[] estimatedBytes;
+  private int nextNodeIndex;
+
+  /** Measures the idle state, on one controller and one broker. */
+  HeapMonitor(List<SimulatedNode> nodes, int scale, ToLongFunction<SimulatedNode> getLimitBytes) {
+    this.nodes = nodes;
+    this.scale = scale;
+    this.getLimitBytes = getLimitBytes;
+    estimatedBytes = new long[nodes.size()];
+    nodes.forEach(
+        node -> idleBytesByRole.computeIfAbsent(node.isBroker(), role -> measureBytes(node)));
+    nodes.forEach(node -> estimatedBytes[node.getNodeId()] = getIdleBytes(node));
+  }
+
+  static long measureBytes(SimulatedNode node) {
+    return METER.measureDeep(node.getHeapRoots());
+  }
+
+  /** Measures some nodes, and returns the one that is closest to its limit. */
+  SimulatedNode sampleNodes() {
+    updateEstimate(findFullestNode());
+    for (int count = 0; count < NODES_PER_SAMPLE; count++) {
+      updateEstimate(nodes.get(nextNodeIndex++ % nodes.size()));
+    }
+    return findFullestNode();
+  }
+
+  long getEstimatedBytes(SimulatedNode node) {
+    return estimatedBytes[node.getNodeId()];
+  }
+
+  double getUsedFraction(SimulatedNode node) {
+    return (double) getEstimatedBytes(node) / getLimitBytes.applyAsLong(node);
+  }
+
+  private SimulatedNode findFullestNode() {
+    return nodes.stream().max(Comparator.comparingDouble(this::getUsedFraction)).orElseThrow();
+  }
+
+  private void updateEstimate(SimulatedNode node) {
+    long idleBytes = getIdleBytes(node);
+    estimatedBytes[node.getNodeId()] =
+        idleBytes + scale * Math.max(0, measureBytes(node) - idleBytes);
+  }
+
+  private long getIdleBytes(SimulatedNode node) {
+    return idleBytesByRole.getOrDefault(node.isBroker(), 0L);
+  }
+
+  /**
+   * The simulator's objects stand for the kernel, the disk and RocksDB, and lead to other nodes.
+   */
+  private static boolean isOutsideNode(@Nullable Class<?> type) {
+    return type != null
+        && (type.getPackageName().equals(Simulator.class.getPackageName())
+            || type == SimulatedNode.class
+            || type == RunContext.class
+            || Logger.class.isAssignableFrom(type));
+  }
+}

@@ -1,0 +1,108 @@
+package io.verdict.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.simulation.load.LoadPlan;
+import io.verdict.simulation.load.LoadResult;
+import io.verdict.simulation.load.LoadResult.Criterion;
+import io.verdict.simulation.load.LoadScenario;
+import io.verdict.simulation.load.Phase;
+import io.verdict.simulation.load.Setup;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Short forms of the load scenarios. Their limits are in simulated time. */
+class LoadSimulationTest {
+  /** The run missed the criterion that the test is about, and was safe. */
+  private static final class MissedCriterionException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    MissedCriterionException(String message) {
+      super(message);
+    }
+  }
+
+  @Test
+  void carriesHalfThePeakAndReplaysExactly() {
+    LoadPlan plan = shortenPlan(LoadScenario.OVERLOAD, 100, "peak:2,ramp:1:0.5x,steady:2:0.5x");
+
+    LoadResult result = LoadRunner.runPlan(plan, 1);
+
+    assertThat(result.failures()).isEmpty();
+    assertThat(result.peakRate()).as("the peak that two cores allow").isBetween(5_000L, 100_000L);
+    assertThat(LoadRunner.runPlan(plan, 1).traceHash()).isEqualTo(result.traceHash());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "hedged calls at five times the peak collapse the goodput",
+      withExceptions = MissedCriterionException.class)
+  void keepsItsGoodputUnderOverloadWithHedgedCalls() {
+    checkPlan(shortenPlan(LoadScenario.OVERLOAD, 100, "peak:2,overload:4:5x"), Criterion.GOODPUT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "hedged calls prolong a stall near the capacity",
+      withExceptions = MissedCriterionException.class)
+  void recoversFromAStallNearItsCapacity() {
+    checkPlan(
+        shortenPlan(LoadScenario.STALL, 100, "peak:2,ramp:1:0.8x,stall:2:0.8x,recovery:5:0.8x"),
+        Criterion.RECOVERY);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "admission counts calls and not bytes, so large records collapse the goodput",
+      withExceptions = MissedCriterionException.class)
+  void keepsItsGoodputUnderOverloadWithLargeRecords() {
+    checkPlan(
+        shortenPlan(LoadScenario.LARGE_RECORDS, 20, "peak:2,overload:4:5x"), Criterion.GOODPUT);
+  }
+
+  @Test
+  void keepsLargeRecordsWithinItsHeap() {
+    checkPlan(
+        LoadScenario.LARGE_RECORDS_SMALL_HEAP
+            .createPlan()
+            .withScale(10)
+            .withPhases(Phase.parsePhases("ramp:1:5000,ramp:9:5000")),
+        Criterion.HEAP);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cold nodes admit as much as warm ones",
+      withExceptions = MissedCriterionException.class)
+  void carriesHalfThePeakDirectlyAfterAColdStart() {
+    checkPlan(createColdPlan(), Criterion.LATENCY);
+  }
+
+  @Test
+  void carriesTheSameLoadWithCompiledCode() {
+    checkPlan(createColdPlan().withOptions(Set.of()), Criterion.LATENCY);
+  }
+
+  private static LoadPlan createColdPlan() {
+    return shortenPlan(LoadScenario.COLD_START_SMALL, 20, "steady:3:12000");
+  }
+
+  private static LoadPlan shortenPlan(LoadScenario scenario, int scale, String phases) {
+    return scenario
+        .createPlan()
+        .withSetup(Setup.SMALL)
+        .withScale(scale)
+        .withPhases(Phase.parsePhases(phases));
+  }
+
+  private static void checkPlan(LoadPlan plan, Criterion criterion) {
+    LoadResult result = LoadRunner.runPlan(plan, 1);
+    String report = result.formatSeconds() + result.formatSummary();
+    assertThat(result.hasFailed(Criterion.SAFETY)).as(report).isFalse();
+    if (result.hasFailed(criterion)) {
+      throw new MissedCriterionException(report);
+    }
+    assertThat(result.failures()).as(report).isEmpty();
+  }
+}
