@@ -123,7 +123,7 @@ public final class ProducerSession implements GatewayClient.Listener {
     registry.setTiming(cluster.getTiming());
     abortTimeoutNanos = cluster.getTiming().getAbortTimeoutNanos();
     updateNodeAddresses();
-    driver.applyMetadataChange(changedGroupIds);
+    driver.applyMetadataChange();
     reportQuorums();
   }
 

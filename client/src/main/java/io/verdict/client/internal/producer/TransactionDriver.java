@@ -180,11 +180,9 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
     retryCalls();
   }
 
-  void applyMetadataChange(int[] changedGroupIds) {
+  void applyMetadataChange() {
     destinations.discardCopy();
-    for (int groupId : changedGroupIds) {
-      writeSender.checkPartition(groupId);
-    }
+    writeSender.checkPartitions();
     processFlushes();
   }
 

@@ -130,8 +130,15 @@ final class WriteSender {
     leaders.close();
   }
 
-  /** Fails the pending writes of a partition that was deleted or has lost its quorum. */
-  void checkPartition(int groupId) {
+  /**
+   * Fails the pending writes of the partitions that were deleted or have lost their quorum. A
+   * follower's failure changes no partition's metadata, so it checks all of them.
+   */
+  void checkPartitions() {
+    List.copyOf(queueByGroup.keySet()).forEach(this::checkPartition);
+  }
+
+  private void checkPartition(int groupId) {
     boolean deleted = view.getMetadata().isPartitionDeleted(groupId);
     Queue queue = queueByGroup.get(groupId);
     if (queue != null && (deleted || !view.hasQuorum(groupId))) {

@@ -45,11 +45,6 @@ public final class TransactionMonitor {
   /** Inquiries per timer tick that need no sign of a lost push, which an idle shard never gives. */
   private static final int MAX_PROBES_PER_TICK = 32;
 
-  /**
-   * With more stalled commits in one tick, the cause is no straggler, and retries would add to it.
-   */
-  private static final int MAX_STALLED_COMMITS_PER_TICK = 64;
-
   private final EventLoop loop;
   private final ClusterView cluster;
   private final ProducerRegistry producers;
@@ -64,7 +59,6 @@ public final class TransactionMonitor {
   private final Long2LongHashMap progressNanosByShard = new Long2LongHashMap(Long.MIN_VALUE);
 
   private int probeCount;
-  private long backlogEndNanos = Long.MIN_VALUE;
 
   /** The timers of one transaction during one leader epoch. */
   private static final class Watch {
@@ -156,10 +150,13 @@ public final class TransactionMonitor {
     }
   }
 
-  /** Returns whether the transaction may be a commit call that its shard has not reached yet. */
+  /**
+   * Returns whether the transaction may be a commit call that its shard has not reached yet. The
+   * number of stalled commits is no sign of that, since one offline partition stalls any number.
+   */
   public boolean mayBeWaitingForShard(PartitionTransaction transaction) {
     return !mayOutlastCommitCall(transaction)
-        && (!hasShardPassed(transaction, 0) || loop.getMonotonicNanos() < backlogEndNanos);
+        && (!hasShardPassed(transaction, 0) || mayHaveQueuedVotes(transaction));
   }
 
   private boolean mayOutlastCommitCall(PartitionTransaction transaction) {
@@ -198,21 +195,14 @@ public final class TransactionMonitor {
 
   public void runTimers(long nowNanos) {
     probeCount = 0;
-    long stallNanos = getTiming().getHoldTimeoutNanos();
-    int stalledCount = 0;
+
     while (!watches.isEmpty() && watches.getFirst().checkNanos <= nowNanos) {
       Watch watch = watches.removeFirst();
       if (watch.isActive()) {
         checkTransaction(watch, nowNanos);
         watch.checkNanos = nowNanos + getTiming().getCheckIntervalNanos();
         watches.add(watch);
-        if (watch.transaction.hasVoted && nowNanos - watch.transaction.openNanos > stallNanos) {
-          stalledCount++;
-        }
       }
-    }
-    if (stalledCount > MAX_STALLED_COMMITS_PER_TICK) {
-      backlogEndNanos = nowNanos + stallNanos;
     }
   }
 
