@@ -34,5 +34,10 @@ public enum ErrorCode {
   /** A restore or a recovery may have lost the outcome. It may have been a commit. */
   OUTCOME_LOST,
   /** The request would overwrite a change that may be later than its {@link RequestOrder}. */
-  CONFLICT
+  CONFLICT,
+  /**
+   * The partition has no memory for the sequence state of another producer, so a prompt retry fails
+   * too. Wire version 3 has {@link #OVERLOADED} instead.
+   */
+  TOO_MANY_PRODUCERS
 }

@@ -247,7 +247,8 @@ public final class PartitionLeader {
       request.refuse(
           request.kind() == WriteKind.IDEMPOTENT ? ErrorCode.OVERLOADED : ErrorCode.LIMIT_EXCEEDED);
     } else if (previous == null && !partition.stateAccount.admitsNewProducer(request.kind())) {
-      request.refuse(ErrorCode.OVERLOADED);
+      request.refuse(
+          request.kind() == WriteKind.NATIVE ? ErrorCode.TOO_MANY_PRODUCERS : ErrorCode.OVERLOADED);
     } else if (request.sequence() == request.lowestPendingSequence()) {
       appendWrite(request, request.sequence(), null);
     } else {

@@ -246,6 +246,11 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
         failWrite(
             transaction, Unknown.Reason.REJECTED, MissingPermissions.describeWrite(write.topic));
       }
+      case TOO_MANY_PRODUCERS ->
+          failWrite(
+              transaction,
+              Unknown.Reason.OVERLOADED,
+              detail + "; close unused producers, or raise the brokers' heap");
       case LIMIT_EXCEEDED ->
           failWrite(
               transaction,
@@ -372,6 +377,10 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
     for (Write write : writes) {
       if (!view.hasQuorum(write.groupId)) {
         onWriteFailed(write, ErrorCode.NO_QUORUM);
+        return false;
+      }
+      if (writeSender.expectsTooManyProducers(write.groupId)) {
+        onWriteFailed(write, ErrorCode.TOO_MANY_PRODUCERS);
         return false;
       }
       if (write.groupId != previousGroupId

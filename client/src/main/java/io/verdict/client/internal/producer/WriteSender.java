@@ -10,11 +10,14 @@ import io.verdict.protocol.cluster.RetryScheduler;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,12 @@ final class WriteSender {
 
   private final Int2ObjectHashMap<Queue> queueByGroup = new Int2ObjectHashMap<>();
 
+  /** The partitions that have answered their latest write with TOO_MANY_PRODUCERS. */
+  private final IntHashSet refusingGroupIds = new IntHashSet();
+
+  /** By leader id, until when such a response also stands for its other new partitions. */
+  private final Long2LongHashMap pauseEndNanosByLeader = new Long2LongHashMap(Long.MIN_VALUE);
+
   /** Receives each write's result, at most once and never after {@link #finishWrite}. */
   interface Listener {
     void onWriteAcknowledged(Write write, long baseOffset);
@@ -53,7 +62,23 @@ final class WriteSender {
     leaders = new LeaderConnections(loop, view, view.maxLeaderConnections, this::resendLostWrites);
   }
 
+  /**
+   * Returns whether a write to {@code groupId} would probably get TOO_MANY_PRODUCERS. Sending it
+   * would also open its transaction in the other partitions, and hold back their readers.
+   */
+  boolean expectsTooManyProducers(int groupId) {
+    return !pauseEndNanosByLeader.isEmpty()
+        && loop.getMonotonicNanos() < pauseEndNanosByLeader.get(getLeaderId(groupId))
+        && (!nextSequenceByGroup.containsKey(groupId) || refusingGroupIds.contains(groupId));
+  }
+
+  private int getLeaderId(int groupId) {
+    PartitionMetadata partition = view.getMetadata().getPartition(groupId);
+    return partition == null ? NodeIdentity.NO_NODE : partition.leaderId();
+  }
+
   void addWrite(Write write, long nowNanos) {
+    refusingGroupIds.remove(write.groupId);
     write.sequence = Math.max(nextSequenceByGroup.get(write.groupId), 0);
     write.routeNanos = nowNanos;
     nextSequenceByGroup.put(write.groupId, write.sequence + 1);
@@ -122,6 +147,12 @@ final class WriteSender {
       queue.firstUnsentSequence = 0;
       retries.receiveRefusal(queue, error);
     } else {
+      if (error == ErrorCode.TOO_MANY_PRODUCERS) {
+        refusingGroupIds.add(write.groupId);
+        pauseEndNanosByLeader.put(
+            getLeaderId(write.groupId),
+            loop.getMonotonicNanos() + view.getTiming().getNewPartitionPauseNanos());
+      }
       listener.onWriteFailed(write, error);
     }
   }

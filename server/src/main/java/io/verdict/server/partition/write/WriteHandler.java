@@ -10,6 +10,7 @@ import io.verdict.protocol.message.BrokerMessage.WriteResponse;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.trace.Tracer;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
@@ -258,7 +259,11 @@ public final class WriteHandler {
         (error, baseOffset) -> {
           results.incrementCount(error);
           Tracer.recordDurableWrite(transactionId, groupId, baseOffset);
-          connection.send(new WriteResponse(groupId, sequence, error, baseOffset));
+          boolean isUnknownError =
+              error == ErrorCode.TOO_MANY_PRODUCERS && !connection.supportsVersion(Versions.V4);
+          connection.send(
+              new WriteResponse(
+                  groupId, sequence, isUnknownError ? ErrorCode.OVERLOADED : error, baseOffset));
         };
     byte[] batch = write.batch();
     WriteRequest request =
