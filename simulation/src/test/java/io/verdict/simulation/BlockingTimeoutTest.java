@@ -8,6 +8,7 @@ import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
 import io.verdict.client.Outcome;
 import io.verdict.client.Transaction;
+import io.verdict.client.Unknown;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.message.GatewayMessage.Forward;
 import io.verdict.protocol.transaction.AbortReason;
@@ -102,7 +103,7 @@ class BlockingTimeoutTest {
   }
 
   @Test
-  void backlogOfStalledAttemptsIsNotRetried() {
+  void manyStalledAttemptsReleaseReadersAfterOneSecondAndAreRetried() {
     dropAuditWrites();
     List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
     for (int index = 0; index < 200; index++) {
@@ -115,12 +116,28 @@ class BlockingTimeoutTest {
     for (int count = 0; count < 30; count++) {
       commitRecord(otherProducer);
     }
-
+    scenario.waitUntil(ofMillis(200), () -> getLastStableOffset() >= 231);
     scenario.simulation.setInterceptor((source, target, message) -> 0);
 
     assertThat(outcomes)
         .extracting(outcome -> ((Committed) awaitResult(outcome)).attemptCount())
-        .containsOnly(1);
+        .containsOnly(2);
+  }
+
+  @Test
+  void pendingWriteFailsWhenItsLeaderLosesItsFollowers() {
+    dropAuditWrites();
+    CompletableFuture<Outcome> stalled =
+        sharedProducer.commitRecordsAsync("stalled", List.of(createRecord("audit")));
+    scenario.runFor(ofMillis(100));
+    // The partition keeps its leader, so only the brokers' metadata changes.
+    SimulatedNode leader = scenario.cluster.findLeader(getGroupId("audit"));
+    scenario.cluster.brokers.stream()
+        .filter(node -> !node.equals(leader))
+        .forEach(SimulatedNode::killProcess);
+
+    scenario.waitUntil(ofSeconds(4), stalled::isDone);
+    assertThat(((Unknown) stalled.join()).reason()).isEqualTo(Unknown.Reason.NO_QUORUM);
   }
 
   @Test

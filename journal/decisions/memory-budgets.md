@@ -1,0 +1,75 @@
+# Memory budgets
+
+## Problem
+
+Two legal loads ended every broker of release 0.3.0 with `OutOfMemoryError`: [resent large records](../bugs/resources/resent-writes-exhaust-heap.md), and
+[many producers on many partitions](../bugs/resources/sequence-state-exhausts-heap.md). Both had one cause. Queues had count limits per partition, event loop or shard.
+Those ignore an item's size, multiply by the number of their owners, and do not follow the heap.
+
+## Decision
+
+One class, `MemoryBudget`, which the Kafka protocol already used, now limits them all. `MemoryUse` is the table of heap fractions. A budget is thread-safe, has a parent,
+and reports its available bytes, so credits can later be granted from it.
+
+- A request is charged once, from its arrival until its response, and not in each queue through which it passes.
+- Partitions, connections and shards get a fair share, which never takes more than it leaves. So a stalled one does not starve the others.
+- Most budgets also draw from a pool of 3/8 of the heap, since their sum exceeds the heap. Those that end work are outside it: aborts, queries and inquiries.
+  So is the sequence state. It does not drain, and data of 0.3.0 may exceed its budget, which must not stop other work.
+- Replicated state is admitted by the leader, within its replica set's share (`ReplicaSetBudgets`).
+
+| Option for the followers | Result |
+|---|---|
+| The leader checks only its own heap | A follower holds the state of several leaders, none of which sees all of it. |
+| Followers report that they are full | It allows unequal heaps. But a follower that is down reports nothing, and must later apply everything. |
+| An equal share per partition | Safe, but with 2,000 replicas and 2 GiB it refuses a topic's 3,700th producer while the budget is empty. |
+| A share per replica set (chosen) | Each member sees the set's whole use, and no message changes. It assumes equal heaps. |
+
+A limit on the heap that is live after a collection was not tried. G1's figure includes garbage until its mixed collections, and a simulation has none.
+
+## Inventory
+
+The sizes per item are estimates from the objects' fields. "Before" is release 0.3.0.
+
+| Broker | Before | Now |
+|---|---|---|
+| Pending writes and their duplicates | 50,000 per partition; originals also 64 MiB per loop | `WRITES` |
+| Writes that wait for a takeover, a producer check or a deferral | 32 MiB each, per loop | `WRITES`; the first two only while it is under half used |
+| Searches for duplicates, `LocateWrite`, `DeleteRecords`, held offset queries | 50,000 each, per partition | `WRITES` |
+| Stock writes that wait for a registration or for an expired producer's state | counts, and Kafka's request budget | also `WRITES` |
+| A leader's uncommitted entries | 64 MiB per loop, plus 64 KiB per partition | the same, and `WRITES` |
+| A follower's unsynced entries, and the entry cache | a tenth of the heap, then it accepts no entry | unchanged |
+| Sequence tables | 200,000 per partition, never shrunk | `SEQUENCES`; the count remains, since it bounds one snapshot |
+| Open and deferred transactions, their timers and batch offsets | 100,000 per partition | `OPEN_TRANSACTIONS`; the count remains likewise |
+| Aborted batches of the last segment | none: up to 14 MB per partition | `OPEN_TRANSACTIONS`; a replica rolls its segment to free them |
+| Producer registry | 200,000 per loop | `PRODUCER_CHECKS` |
+| Remote clients of gateways | none | `REMOTE_CLIENTS` |
+| Forwarding queues | 32 MiB per loop | `FORWARDED_MESSAGES` |
+| Retained votes; queued votes and inquiries | 250,000 each per loop, of up to 1.3 KB | `SENT_VOTES`, `SHARD_MESSAGES` |
+| Kafka requests, fetched records and responses | an eighth of the heap each | the same, within the pool |
+| Early aborts, deferral blockers | 4,096 per loop; 16,384 per cluster | unchanged: under 1 MB per loop |
+
+| Controller | Before | Now |
+|---|---|---|
+| Vote tallies | 200,000 per loop | `VOTE_TALLIES` |
+| Queued, started and held commits, and requests held during an election | 200,000 each per shard, of up to 17 KB | `COMMITS` |
+| Started aborts | 200,000 per shard | `ABORTS` |
+| Tasks that wait for the log, store queries, key requests | 200,000 each per shard | `QUERIES` |
+| Further requesters of a pending decision | 10,000 per decision | `QUERIES` |
+| Inquirers | 200,000 per shard | `INQUIRERS` |
+| Open epochs | 100,000 on each shard, which needs about 350 MB | at most 1/6 of the heap |
+| Recent outcomes | 128 MiB per shard | 1/6 of the heap |
+| Registered stock transactions | 1,048,576 items per shard | 1/32 of the heap |
+| Unwritten store operations | 40 MB per shard | 1/16 of the heap |
+
+`maxPendingRequests` remains as a cap on each shard's budgets, because it also bounds a queue's delay.
+
+## Still outside a budget
+
+- Consumer offsets (1/3 of the heap), HTTP bodies and native connections have budgets of their own, outside the pool. With the pool, the sequences and the cache they add up to more than the heap.
+  So do the limits of a node with both roles. No run saturated several of them at once.
+- The key store's write buffer takes 11 MB per shard, and 22 MB on a stalled disk, whatever the heap. Pending opens (20,000 per shard) and descriptions (1,000) keep their counts.
+- A fetch session's partition list, a Kafka connection's batch pipelines, and a relay's return paths are bounded per connection, and not per node.
+- A Kafka request counts as its frame, although its decoded form can be several times larger.
+- A search for a deferred write holds the batch that it finds, which its `LocateWrite` is not charged for.
+- The replicas themselves and the metadata have only the count limits of `docs/limits.md`.
+- A reassignment, or a broker's removal, moves state without asking whether it fits.

@@ -1,0 +1,68 @@
+package io.verdict.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.client.Committed;
+import io.verdict.client.Outcome;
+import io.verdict.client.Unknown;
+import io.verdict.client.VerdictProducer;
+import io.verdict.server.runtime.MemoryConfig;
+import io.verdict.server.runtime.MemoryUse;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+
+/** Native producers on brokers that have memory for one producer's sequences in one partition. */
+class SequenceBudgetTest {
+  private final Scenario scenario = startCluster();
+  private final VerdictProducer<byte[], byte[]> producer = scenario.openProducer().getClient();
+  private int keyCount;
+
+  @Test
+  void newPartitionIsRefusedAtOnceWhileTheEstablishedOneCommits() {
+    assertThat(commitRecords("orders")).isInstanceOf(Committed.class);
+    scenario.runFor(ofSeconds(1));
+
+    assertRefused(commitRecords("orders", "audit"));
+    scenario.runFor(ofSeconds(1));
+    long endOffset = getEndOffset("orders");
+    assertRefused(commitRecords("orders", "audit"));
+    scenario.runFor(ofSeconds(1));
+    assertThat(getEndOffset("orders")).as("the repeated call wrote nothing").isEqualTo(endOffset);
+    assertThat(commitRecords("orders")).isInstanceOf(Committed.class);
+  }
+
+  private static void assertRefused(Outcome outcome) {
+    assertThat(((Unknown) outcome).reason()).isEqualTo(Unknown.Reason.OVERLOADED);
+    assertThat(((Unknown) outcome).detail()).contains("TOO_MANY_PRODUCERS");
+  }
+
+  private static Scenario startCluster() {
+    MemoryConfig memory = MemoryConfig.DEFAULT.withLimit(MemoryUse.SEQUENCES, 1);
+    return Scenario.startCluster(
+        new ClusterPlan(
+            3, 3, 0, 3, 1, ClusterPlan.createDefault(3, 3, 1).components().withMemory(memory)));
+  }
+
+  private Outcome commitRecords(String... topics) {
+    CompletableFuture<Outcome> outcome =
+        producer.commitRecordsAsync(
+            "key-" + keyCount++,
+            Arrays.stream(topics)
+                .map(
+                    topic ->
+                        new ProducerRecord<byte[], byte[]>(
+                            topic, 0, null, Topics.createValue(0, 0, 0)))
+                .toList());
+    scenario.waitUntil(ofMillis(500), outcome::isDone);
+    return outcome.join();
+  }
+
+  private long getEndOffset(String topic) {
+    int groupId = scenario.cluster.getMetadata().getTopic(topic).groupIds()[0];
+    return scenario.cluster.findLeader(groupId).findPartition(groupId).getLogEndOffset();
+  }
+}
