@@ -1,5 +1,7 @@
 # Equal asynchronous commits undid a later transaction's offset
 
+Release 0.4.0 [replaces this mechanism](../../decisions/offset-commits.md). The rest describes release 0.3.0.
+
 - **Found by:** an independent reviewer of the fixes for [retried commits](refused-async-commit-undoes-transaction.md).
 - **Showed:** a librdkafka consumer sent equal asynchronous commits, and then committed the next offset in a transaction. The group ended at 150 or even 3 instead of 151.
 - **Cause:** the bugs of this family share two causes. A refusal reorders librdkafka's commits, and the broker refused commits whose order it knew. It then took one equal request for the retry, although a new call has the same bytes. The real retry counted as new.

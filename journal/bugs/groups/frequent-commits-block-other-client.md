@@ -1,5 +1,7 @@
 # One client's frequent commits blocked another's for the same partition
 
+Release 0.4.0 [replaces this mechanism](../../decisions/offset-commits.md). The rest describes release 0.3.0.
+
 - **Found by:** a reviewer of the fix for [asynchronous commits](async-commits-stall-after-conflict.md).
 - **Showed:** while one client committed a group's partition more than twice a second, another client's commits for it got `COORDINATOR_LOAD_IN_PROGRESS`. Release 0.2 refused them only if the offset changed during each retry's backoff.
 - **Cause:** a commit that may be [pipelined](delayed-kafka-request.md) waits 500 ms for its connection's close, and the offset changed again during each wait.

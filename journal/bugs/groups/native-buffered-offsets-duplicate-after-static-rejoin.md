@@ -1,5 +1,7 @@
 # A native transaction committed input twice after its static KIP-848 consumer rejoined
 
+Release 0.4.0 fixes every case here with [new epochs](../../decisions/join-epochs.md). The rest describes release 0.3.0.
+
 - **Found by:** an independent tester of the clients.
 - **Showed:** a transaction spanned several polls, and the consumer exceeded `max.poll.interval.ms` between them. It polled the same record again, and both copies committed.
   `KafkaProducer` committed one. With a dynamic or a classic member, the transaction aborted.

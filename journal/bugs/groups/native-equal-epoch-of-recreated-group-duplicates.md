@@ -1,4 +1,6 @@
-# A native transaction commits input twice if its group is recreated with an equal epoch (open)
+# A native transaction commits input twice if its group is recreated with an equal epoch
+
+Release 0.4.0 fixes every case here with [new epochs](../../decisions/join-epochs.md). The rest describes release 0.3.0.
 
 - **Found by:** the independent reviewer who found [the case of a lower epoch](native-lower-epoch-of-recreated-group-duplicates.md), from the code. Its fixer reproduced it on real nodes.
 - **Showed:** a dynamic KIP-848 consumer exceeded `max.poll.interval.ms` between two polls of one transaction, and a classic member joined and left the empty group.

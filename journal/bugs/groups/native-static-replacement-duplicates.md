@@ -1,4 +1,6 @@
-# Input commits twice if another consumer used a stalled static member's instance id (open)
+# Input commits twice if another consumer used a stalled static member's instance id
+
+Release 0.4.0 fixes every case here with [new epochs](../../decisions/join-epochs.md). The rest describes release 0.3.0.
 
 - **Found by:** an independent reviewer of [the fixes for static members](native-buffered-offsets-duplicate-after-static-rejoin.md).
 - **Showed:** a second consumer joined with the instance id and closed. The first rejoined with its former id and epoch, and its open transaction committed one input twice.

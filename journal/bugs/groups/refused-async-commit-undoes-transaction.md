@@ -1,5 +1,7 @@
 # The retry of a refused asynchronous commit undid a later transaction's offset
 
+Release 0.4.0 [replaces this mechanism](../../decisions/offset-commits.md). The rest describes release 0.3.0.
+
 - **Found by:** an independent tester of the clients and connectors.
 - **Showed:** a confluent-kafka pipeline committed offset 1 in a transaction, 2 asynchronously, and 3 in a transaction. The group ended at 2, and a restart repeated a record. Release 0.2 has the same cause.
 - **Cause:** the plain commit conflicted with the first transaction and was refused. librdkafka repeats it in the background, and the repetition counted as a new request.

@@ -1,5 +1,7 @@
 # A commit of the stored offset was undone by an earlier commit's retry
 
+Release 0.4.0 [replaces this mechanism](../../decisions/offset-commits.md). The rest describes release 0.3.0.
+
 - **Found by:** an independent reviewer of earlier fixes.
 - **Showed:** after a successful rewind to offset 20, a librdkafka group ended at 60. No release had this bug.
 - **Cause:** [that commit writes nothing](equal-commit-refusals-never-end.md), so it did not supersede the retry of 60.

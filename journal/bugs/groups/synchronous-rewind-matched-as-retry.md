@@ -1,4 +1,6 @@
-# librdkafka's rewind can count as a retry, and succeed unstored (open)
+# librdkafka's rewind can count as a retry, and succeed unstored
+
+Release 0.4.0 [replaces this mechanism](../../decisions/offset-commits.md). The rest describes release 0.3.0.
 
 - **Found by:** an independent reviewer of earlier fixes.
 - **Showed:** a member committed offset 10 in a transaction, 20 three times asynchronously, 60 in a transaction 100 ms later, and then 20 synchronously.
