@@ -242,6 +242,8 @@ class CompactedRecoveryTest {
 
     runRecoveryWithout(hosts.subList(0, 2));
 
+    assertThat(clients.readBatches(groupId, 0).batches()).isEmpty();
+    scenario.runFor(Duration.ofSeconds(10));
     assertThat(clients.readBatches(groupId, 0).status())
         .isEqualTo(ReadResult.Status.OFFSET_OUT_OF_RANGE);
   }
@@ -361,7 +363,7 @@ class CompactedRecoveryTest {
     commitRecord("latest", "value");
     fillDisk(follower);
     deleteRecords(startOffset);
-    assertThat(requireNonNull(follower.findPartition(groupId)).getLogStartOffset())
+    assertThat(requireNonNull(follower.findPartition(groupId)).getLocalStartOffset())
         .isEqualTo(startOffset);
     majority.forEach(SimulatedNode::killProcess);
     follower.disk.clearFaults();

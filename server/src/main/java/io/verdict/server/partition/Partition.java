@@ -118,8 +118,14 @@ public final class Partition {
     return Math.toIntExact(replica.getTerm());
   }
 
+  /** Returns the committed start offset, so no later leader reports a lower one. */
   public long getLogStartOffset() {
-    return retention.getLogStartOffset();
+    return state.compactedLog.getStartOffset();
+  }
+
+  /** Exceeds the log start offset while a deletion of this replica's segments is not committed. */
+  public long getLocalStartOffset() {
+    return retention.getLocalStartOffset();
   }
 
   /** Returns the offset of the oldest stored write, which may be compacted or deleted. */
@@ -559,7 +565,7 @@ public final class Partition {
         minCheckId = context.producers().getNextCheckId();
       }
       segmentHeads.clearCache();
-      context.loop().execute(retention::loadLogStartOffset);
+      context.loop().execute(retention::loadFirstWriteOffset);
     }
 
     @Override
@@ -602,6 +608,7 @@ public final class Partition {
         leader.trackSkip(earlySkip.index(), earlySkip.entry());
       }
       leader.inheritTransactions();
+      context.loop().execute(leader.cleaner::logDeletedSegments);
       notifyChange();
     }
 

@@ -210,7 +210,9 @@ final class PartitionWatcher implements Watcher {
 
   private void completeRead(PartitionWatch watch, Partition partition, ReadResult result) {
     if (result.status() != ReadResult.Status.OK) {
-      if (result.status() == ReadResult.Status.UNAVAILABLE && !partition.isDeleted()) {
+      if (result.status() == ReadResult.Status.UNAVAILABLE
+          && !partition.isDeleted()
+          && !partition.getReader().isDeletedLocally(watch.nextOffset)) {
         READ_FAILURES.logEvent(
             () ->
                 "Cannot read records for a consumer; retrying: groupId=%d, offset=%d"

@@ -74,6 +74,20 @@ public final class PartitionCleaner {
         });
   }
 
+  /**
+   * Advances the log start offset past the segments that retention has deleted on this replica.
+   * With compaction, {@link #runMaintenance} does so, because a recovery may have lost that range.
+   */
+  public void logDeletedSegments() {
+    if (leader.isActive()
+        && !partition.getTopicConfig().isCompacted()
+        && !log.hasChunks()
+        && partition.getFirstWriteOffset() > log.getStartOffset()
+        && pendingEntries.isEmpty()) {
+      deleteRecords(partition.getFirstWriteOffset(), error -> logDeletedSegments());
+    }
+  }
+
   void appendChunk(LongFunction<ControlEntry> entryFactory, Consumer<ErrorCode> callback) {
     isPassWaiting = false;
     if (!leader.isActive() || !replica.hasQuorum()) {

@@ -4,6 +4,7 @@ import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.server.partition.BrokerContext;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.compaction.CompactedLog;
+import io.verdict.server.partition.compaction.PartitionCleaner;
 import io.verdict.server.raft.LogReader.Segment;
 import io.verdict.server.raft.Replica;
 import java.util.Arrays;
@@ -11,7 +12,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Deletes a replica's old segments, and tracks its log start offset. */
+/**
+ * Deletes a replica's old segments. That needs no log entry, so it also frees a full disk. A leader
+ * logs its deletions afterwards, and only then does the log start offset advance.
+ */
 public final class Retention {
   private static final int PEER_QUERIES_PER_RETENTION_TIME = 32;
 
@@ -45,7 +49,8 @@ public final class Retention {
     this.segmentHeads = segmentHeads;
   }
 
-  public long getLogStartOffset() {
+  /** Returns the first offset that this replica can serve. It differs between replicas. */
+  public long getLocalStartOffset() {
     CompactedLog compactedLog = partition.getState().compactedLog;
     if (firstWriteOffset <= compactedLog.getEndOffset()) {
       return compactedLog.getStartOffset();
@@ -60,10 +65,12 @@ public final class Retention {
         : firstWriteOffset;
   }
 
-  /** Returns the log start offset, unless that skips chunks before a range that a recovery lost. */
+  /**
+   * Returns the local start offset, unless that skips chunks before a range that a recovery lost.
+   */
   public long getDeletedEndOffset() {
     CompactedLog compactedLog = partition.getState().compactedLog;
-    return compactedLog.hasChunks() ? compactedLog.getStartOffset() : getLogStartOffset();
+    return compactedLog.hasChunks() ? compactedLog.getStartOffset() : getLocalStartOffset();
   }
 
   public void recordFollowerQuery() {
@@ -74,7 +81,7 @@ public final class Retention {
     return firstWriteOffset;
   }
 
-  public void loadLogStartOffset() {
+  public void loadFirstWriteOffset() {
     if (!partition.isDeleted()) {
       readHead(
           replica.getLogReader().getSegments().get(0),
@@ -89,7 +96,7 @@ public final class Retention {
   public void applyRetention(long nowMillis, long wallClockMillis, TopicConfig config) {
     List<Segment> segments = List.copyOf(replica.getLogReader().getSegments());
     segmentHeads.trimCache(segments.get(0).baseIndex());
-    loadLogStartOffset();
+    loadFirstWriteOffset();
     boolean isRollDue = isRollDue(segments, nowMillis, config);
     // A full follower that lacks a marker frees its log only by a snapshot from a later segment.
     boolean needsSpace = replica.isDiskFull() || hasFollowerQuery;
@@ -149,7 +156,7 @@ public final class Retention {
   /** Returns whether all records are deleted or in excess, so that a roll would free space. */
   private boolean isLastSegmentObsolete(TopicConfig config) {
     return config.reachesRetentionSize(0)
-        || Math.max(getLogStartOffset(), partition.getSourceStartOffset())
+        || Math.max(getLocalStartOffset(), partition.getSourceStartOffset())
             >= partition.getState().getNextOffset();
   }
 
@@ -271,7 +278,11 @@ public final class Retention {
 
   private void advanceFirstWriteOffset(long offset) {
     firstWriteOffset = Math.max(firstWriteOffset, offset);
-    partition.getState().trimLeaderEpochs(getLogStartOffset());
+    partition.getState().trimLeaderEpochs(getLocalStartOffset());
+    PartitionCleaner cleaner = partition.getCleaner();
+    if (cleaner != null) {
+      cleaner.logDeletedSegments();
+    }
   }
 
   /** A head that cannot be read postpones the work to the next retention check. */

@@ -64,6 +64,9 @@ public final class PartitionReader {
     if (isExpired(offset)) {
       return ReadResult.createEmpty(Status.OFFSET_OUT_OF_RANGE, offset);
     }
+    if (isDeletedLocally(offset)) {
+      return ReadResult.createEmpty(Status.UNAVAILABLE, offset);
+    }
     if (offset >= partition.getLastStableOffset()) {
       return ReadResult.createEmpty(Status.OK, offset);
     }
@@ -114,7 +117,7 @@ public final class PartitionReader {
       return;
     }
     if (timestamp > partition.getState().getMaxTimestamp()
-        || partition.getLogStartOffset() >= endOffset) {
+        || partition.getLocalStartOffset() >= endOffset) {
       callback.accept(TimestampOffset.createAbsent(Status.OK));
       return;
     }
@@ -194,6 +197,11 @@ public final class PartitionReader {
   /** An offset that only a gap separates from the log start precedes no deleted record. */
   public boolean isExpired(long offset) {
     return skipGap(offset) < partition.getLogStartOffset();
+  }
+
+  /** Until such an offset has expired, a later leader may still have its record. */
+  public boolean isDeletedLocally(long offset) {
+    return skipGap(offset) < partition.getLocalStartOffset();
   }
 
   /** Reports whether the batch at {@code baseOffset} is stored and known to be aborted. */
@@ -377,7 +385,7 @@ public final class PartitionReader {
     }
 
     void scanFrom(long offset) {
-      long startOffset = skipGap(Math.max(offset, partition.getLogStartOffset()));
+      long startOffset = skipGap(Math.max(offset, partition.getLocalStartOffset()));
       if (startOffset >= endOffset) {
         callback.accept(TimestampOffset.createAbsent(Status.OK));
       } else {

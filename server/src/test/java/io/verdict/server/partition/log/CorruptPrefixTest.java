@@ -51,11 +51,13 @@ class CorruptPrefixTest {
     writeRecords(20, peerStartOffset);
     assertThat(corruptText("value-24;", getLog(1).getBaseIndex())).isEqualTo(1);
 
-    // The repair is in memory, so it is repeated after a restart.
-    for (int restartCount = 0; restartCount < 2; restartCount++) {
+    // The repair is in memory, but the start offset that follows from it is logged.
+    for (var firstStatus :
+        List.of(ReadResult.Status.UNAVAILABLE, ReadResult.Status.OFFSET_OUT_OF_RANGE)) {
       fixture.restartAllNodes();
       fixture.changeLeader(1);
-      assertThat(fixture.readBatches(24, 1).status()).isEqualTo(ReadResult.Status.UNAVAILABLE);
+      assertThat(fixture.readBatches(24, 1).status()).isEqualTo(firstStatus);
+      fixture.readBatches(peerStartOffset, 1); // Only a read starts a repair.
       fixture.runForMillis(15_000);
 
       assertThat(fixture.readBatches(24, 1).status())
@@ -113,6 +115,8 @@ class CorruptPrefixTest {
 
   /** Aborts every third record, and makes the logs start at the given offsets. */
   private void writeRecords(int startOffset, int peerStartOffset) {
+    // A leader logs its own start offset, which must not hide the corruption.
+    fixture.changeLeader(1);
     ScriptedProducer producer = new ScriptedProducer(fixture, 7, 0);
     long[] baseIndexes = new long[3];
     for (long offset = 0; offset < RECORD_COUNT; offset++) {

@@ -24,7 +24,6 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Retention, and reads that need more than the in-memory tail. */
 class RetentionTest {
@@ -129,7 +128,6 @@ class RetentionTest {
   }
 
   @Test
-  @ExpectedToFail("log-start-offset-goes-back: retention's deletions are not replicated")
   void keepsTheLogStartOffsetAfterAFailoverToAReplicaThatMissedAShortRetention() {
     BrokerFixture fixture = new BrokerFixture();
     writeAlternatingOutcomes(fixture, 4);
@@ -148,6 +146,62 @@ class RetentionTest {
 
     assertThat(fixture.getLeader().getLogStartOffset()).isEqualTo(startOffset).isPositive();
     assertThat(fixture.readValues()).containsExactly("retained");
+  }
+
+  @Test
+  void advancesTheLogStartOffsetWithAFullMajority() {
+    BrokerFixture fixture = new BrokerFixture();
+    writeAlternatingOutcomes(fixture, 4);
+    fixture.runForMillis(1_000);
+    fixture.nodes.subList(1, 3).forEach(follower -> follower.disk.limitUsableBytes(256 << 10));
+    fixture.runForMillis(2_000);
+
+    publishTopicSettings(fixture, Map.of("retention.ms", "1000"));
+    fixture.runForMillis(30_000);
+
+    for (BrokerProcess node : fixture.nodes.subList(0, 3)) {
+      assertThat(node.findPartition().getFirstWriteOffset()).isEqualTo(4);
+      assertThat(node.findPartition().getLogStartOffset()).isEqualTo(4);
+    }
+  }
+
+  @Test
+  void reportsNoDeletionThatOnlyTheLeaderHasStored() {
+    BrokerFixture fixture = new BrokerFixture();
+    writeAlternatingOutcomes(fixture, 4);
+    fixture.runForMillis(1_000);
+    fixture.nodes.subList(1, 3).forEach(BrokerProcess::losePower);
+
+    publishTopicSettings(fixture, Map.of("retention.ms", "1000"));
+    fixture.runForMillis(30_000);
+
+    assertThat(fixture.getLeader().getFirstWriteOffset()).isEqualTo(4);
+    assertThat(fixture.getLeader().getLogStartOffset()).isZero();
+    assertThat(fixture.readBatches(0, 1_000).status()).isEqualTo(ReadResult.Status.UNAVAILABLE);
+
+    fixture.restartNode(1);
+    fixture.runForMillis(10_000);
+    assertThat(fixture.readBatches(0, 1_000).status())
+        .isEqualTo(ReadResult.Status.OFFSET_OUT_OF_RANGE);
+  }
+
+  @Test
+  void commitsTheDeletionsOfANewLeaderThatHasDeletedMoreThanItsPredecessor() {
+    BrokerFixture fixture = new BrokerFixture();
+    writeAlternatingOutcomes(fixture, 4);
+    fixture.runForMillis(1_000);
+    BrokerProcess firstLeader = fixture.metadataRecipients.remove(0);
+    publishTopicSettings(fixture, Map.of("retention.ms", "1000"));
+    fixture.runForMillis(30_000);
+    fixture.metadataRecipients.add(firstLeader);
+    publishTopicSettings(fixture, Map.of());
+    assertThat(fixture.readValues()).hasSize(2);
+
+    fixture.changeLeader(1);
+    fixture.runUntil(() -> fixture.getLeader().getLogStartOffset() == 4);
+    fixture.changeLeader(0);
+
+    assertThat(fixture.getLeader().getLogStartOffset()).isEqualTo(4);
   }
 
   @Test
