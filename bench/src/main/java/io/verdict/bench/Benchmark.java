@@ -61,6 +61,7 @@ public final class Benchmark {
   private final Map<String, Long> answerCounts = new TreeMap<>();
   private final List<TraceEvent> traceEvents = new ArrayList<>();
   private List<List<Integer>> groupIdsByTopic = List.of();
+  private List<String> nodeExits = List.of();
 
   /** Null if the workload has no faults. */
   private @Nullable FaultRunner faultRunner;
@@ -116,6 +117,7 @@ public final class Benchmark {
         LocalProcesses local = new LocalProcesses();
         ProcessGroup processes = new ProcessGroup();
         TraceCollector traces = openTraceCollector(cluster)) {
+      NodeExitDetector exitDetector = new NodeExitDetector(cluster);
       createTopics(cluster);
       long runId = new SecureRandom().nextLong();
       if (!workload.faults().isEmpty()) {
@@ -135,6 +137,12 @@ public final class Benchmark {
       monitor.awaitDeliveries();
       traceEvents.addAll(traces.getEvents(originNanos));
       collectHistory(processes, originNanos);
+      // Another schedule does not tell which nodes it has stopped.
+      if (faults.equals(FaultSchedule.NONE)) {
+        nodeExits =
+            exitDetector.findExits(
+                faultRunner == null ? Set.of() : faultRunner.getStoppedNodeIds());
+      }
       return monitor;
     } finally {
       if (faultRunner != null) {
@@ -243,7 +251,7 @@ public final class Benchmark {
     statistics.writeFiles(directory);
     double commitRate = statistics.getCommitRate();
     return new BenchmarkReport(
-        check.isPassed() && (faults == null || faults.errors().isEmpty()),
+        check.isPassed() && nodeExits.isEmpty() && (faults == null || faults.errors().isEmpty()),
         workload.duration().toSeconds(),
         statistics.getArrivalRate(),
         commitRate,
@@ -255,6 +263,7 @@ public final class Benchmark {
         answerCounts,
         timeline.getTimeline(faults == null ? List.of() : faults.impacts()),
         faults,
+        nodeExits,
         check,
         directory.toString(),
         statistics.getTimeSeries());

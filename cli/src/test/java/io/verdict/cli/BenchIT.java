@@ -1,13 +1,16 @@
 package io.verdict.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.verdict.cli.TestCluster.CommandResult;
+import io.verdict.server.node.NodeConfig.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -41,6 +44,46 @@ class BenchIT {
     CommandResult check = TestCluster.runCommand("check", history.toString());
     assertThat(check.exitCode()).isEqualTo(ExitCode.ERROR);
     assertThat(check.output()).contains("INCOMPLETE_HISTORY", "is truncated");
+  }
+
+  @Test
+  void runsBackgroundTrafficAndAnIsolationAndReportsOnlyANodeExit() throws Exception {
+    try (TestCluster cluster = TestCluster.startCluster(1, 4)) {
+      var bench =
+          CompletableFuture.supplyAsync(
+              () ->
+                  cluster.runClientCommand(
+                      "bench",
+                      "--json",
+                      "--workload=../workloads/demo",
+                      "--set=rate=50",
+                      "--set=warmup=0s",
+                      "--set=duration=10s",
+                      "--set=hedge.delay=500ms",
+                      "--set=fault.replay=replay clients=2 at=1s for=8s",
+                      "--set=fault.isolation=load-isolate percent=50 at=1s for=4s",
+                      "--set=fault.bulk=bulk-write at=8s for=1s",
+                      "--output-dir=" + directory.resolve("run")));
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> bench.isDone() || Files.exists(directory.resolve("run/leader.history")));
+      var broker = cluster.processes().getNodes(Role.BROKER).get(0);
+      broker.killProcess();
+
+      assertThat(bench.get().exitCode()).as(bench.get().error()).isEqualTo(ExitCode.ERROR);
+      JsonNode report = new ObjectMapper().readTree(bench.get().output());
+      assertThat(report.at("/node_exits"))
+          .map(JsonNode::asText)
+          .containsExactly(
+              "Node %d does not answer after the run".formatted(broker.config().nodeId()));
+      assertThat(report.at("/check/passed").asBoolean()).as(bench.get().output()).isTrue();
+      assertThat(report.at("/faults/errors")).isEmpty();
+      assertThat(report.at("/outcomes/failed").asLong()).isZero();
+      assertThat(report.at("/answer_counts/COMMIT HEDGED").asLong()).isPositive();
+      assertThat(report.at("/faults/impacts").findValuesAsText("description"))
+          .anyMatch(text -> text.startsWith("Replay by 2 clients"))
+          .anyMatch(text -> text.startsWith("Bulk write by 1 clients"));
+    }
   }
 
   private CommandResult runAgent(TestCluster cluster, int agentIndex, String leaderAddress) {

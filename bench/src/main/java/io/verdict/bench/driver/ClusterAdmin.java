@@ -21,6 +21,11 @@ public interface ClusterAdmin extends AutoCloseable {
   /** Returns the CPU time of each server process that answers promptly, by a unique id. */
   Map<Long, Long> readCpuNanos() throws InterruptedException;
 
+  /** Returns the id of the current process of each node that answers, by node id. */
+  default Map<Integer, Long> readIncarnationIds() {
+    return Map.of();
+  }
+
   /** Returns the nodes that record trace events. */
   default Set<Address> getTracedAddresses() {
     return Set.of();

@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 /** A Verdict cluster, whose nodes report their own CPU time. */
 public final class VerdictClusterAdmin implements ClusterAdmin {
   private static final long STATUS_TIMEOUT_MILLIS = 500;
+  private static final long LIVENESS_TIMEOUT_MILLIS = 10_000;
 
   private final VerdictAdmin admin;
   private final ClusterStatus status;
@@ -38,7 +39,11 @@ public final class VerdictClusterAdmin implements ClusterAdmin {
   @Override
   public int countSocketsPerProducer() {
     // A client connects to each event loop of a node.
-    int maxLoopCount = readNodeStatuses().stream().mapToInt(NodeStatus::loopCount).max().orElse(1);
+    int maxLoopCount =
+        readNodeStatuses(STATUS_TIMEOUT_MILLIS).stream()
+            .mapToInt(NodeStatus::loopCount)
+            .max()
+            .orElse(1);
     return status.getNodeIds().size() * maxLoopCount;
   }
 
@@ -58,8 +63,14 @@ public final class VerdictClusterAdmin implements ClusterAdmin {
 
   @Override
   public Map<Long, Long> readCpuNanos() {
-    return readNodeStatuses().stream()
+    return readNodeStatuses(STATUS_TIMEOUT_MILLIS).stream()
         .collect(Collectors.toMap(NodeStatus::incarnationId, NodeStatus::cpuNanos));
+  }
+
+  @Override
+  public Map<Integer, Long> readIncarnationIds() {
+    return readNodeStatuses(LIVENESS_TIMEOUT_MILLIS).stream()
+        .collect(Collectors.toMap(NodeStatus::nodeId, NodeStatus::incarnationId));
   }
 
   @Override
@@ -78,7 +89,7 @@ public final class VerdictClusterAdmin implements ClusterAdmin {
   }
 
   /** Leaves out a node that is down or slow; its next CPU reading covers the gap. */
-  private List<NodeStatus> readNodeStatuses() {
+  private List<NodeStatus> readNodeStatuses(long timeoutMillis) {
     List<CompletableFuture<Optional<NodeStatus>>> requests =
         status.getNodeIds().stream()
             .map(
@@ -86,7 +97,7 @@ public final class VerdictClusterAdmin implements ClusterAdmin {
                     new ToolRequests(admin)
                         .getNodeStatusAsync(nodeId)
                         .thenApply(Optional::of)
-                        .orTimeout(STATUS_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                        .orTimeout(timeoutMillis, TimeUnit.MILLISECONDS)
                         .exceptionally(failure -> Optional.empty()))
             .toList();
     return requests.stream().flatMap(request -> request.join().stream()).toList();

@@ -3,6 +3,7 @@ package io.verdict.bench.fault;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
 import io.verdict.bench.report.FaultImpact;
 import io.verdict.bench.report.FaultReport;
 import io.verdict.bench.workload.FaultSpec;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -34,11 +36,13 @@ public final class FaultRunner implements FaultSchedule, AutoCloseable {
   private final Workload workload;
   private final FaultClient client;
   private final HangingTransactions hangingTransactions;
+  private final BackgroundTraffic backgroundTraffic;
   private final OutageLog outages;
-  private final UnaffectedCheckoutFilter bystanders;
+  private final UnaffectedCheckoutFilter unaffectedFilter;
   private final LeadershipLog leadership = new LeadershipLog();
   private final Queue<FaultOccurrence> occurrences = new ConcurrentLinkedQueue<>();
   private final Queue<String> errors = new ConcurrentLinkedQueue<>();
+  private final Set<Integer> stoppedNodeIds = ConcurrentHashMap.newKeySet();
 
   private volatile long disruptedNanos;
 
@@ -60,7 +64,8 @@ public final class FaultRunner implements FaultSchedule, AutoCloseable {
       client.close();
       throw e;
     }
-    bystanders = new UnaffectedCheckoutFilter(workload, client, runId);
+    unaffectedFilter = new UnaffectedCheckoutFilter(workload, client, runId);
+    backgroundTraffic = new BackgroundTraffic(workload, bootstrapServers, client.getAdmin());
     hangingTransactions =
         new HangingTransactions(workload, bootstrapServers, runId, client.getAdmin());
   }
@@ -95,6 +100,11 @@ public final class FaultRunner implements FaultSchedule, AutoCloseable {
       }
     }
     disruptedNanos = totalNanos;
+  }
+
+  /** Returns the nodes whose process a fault may have ended. */
+  public Set<Integer> getStoppedNodeIds() {
+    return Set.copyOf(stoppedNodeIds);
   }
 
   public List<FaultOccurrence> getOccurrences() {
@@ -134,6 +144,9 @@ public final class FaultRunner implements FaultSchedule, AutoCloseable {
     if (action instanceof ProducerAction producerAction) {
       return hangingTransactions.injectFault(name, producerAction, runClock, history);
     }
+    if (action instanceof FaultSpec.Traffic traffic) {
+      return backgroundTraffic.injectTraffic(injection, traffic, runClock);
+    }
     if (action.impairsLoad()) {
       // The load processes inject it themselves.
       return new FaultOccurrence(
@@ -141,10 +154,11 @@ public final class FaultRunner implements FaultSchedule, AutoCloseable {
           action.toString(),
           injection.startNanos(),
           injection.getEndNanos(),
-          bystanders.selectAvoidingProducers(injection));
+          unaffectedFilter.selectAvoidingProducers(injection));
     }
     if (action instanceof FaultSpec.ExternalAction) {
       List<Integer> nodeIds = injection.spec().drawNodeIds(client, Set.of(), injection.random());
+      stoppedNodeIds.addAll(nodeIds);
       nodeIds.forEach(
           nodeId ->
               outages.addPossibleOutage(nodeId, injection.startNanos(), injection.getEndNanos()));
@@ -153,13 +167,14 @@ public final class FaultRunner implements FaultSchedule, AutoCloseable {
           "External fault on nodes " + nodeIds,
           injection.startNanos(),
           injection.getEndNanos(),
-          bystanders.selectAvoidingNodes(Set.copyOf(nodeIds)));
+          unaffectedFilter.selectAvoidingNodes(Set.copyOf(nodeIds)));
     }
     Map<Integer, Fault> faults =
         injection
             .spec()
             .drawFaults(action, client, nodeFaults.getDownNodeIds(), injection.random());
-    Predicate<CheckoutSummary> isUnaffected = bystanders.selectAvoidingNodes(faults.keySet());
+    stoppedNodeIds.addAll(Maps.filterValues(faults, Fault::endsProcess).keySet());
+    Predicate<CheckoutSummary> isUnaffected = unaffectedFilter.selectAvoidingNodes(faults.keySet());
     long durationMillis = Math.max(1, NANOSECONDS.toMillis(injection.durationNanos()));
     if (!(action instanceof FaultSpec.RollingRestart restart)) {
       return nodeFaults.injectFaults(name, faults, durationMillis, isUnaffected);

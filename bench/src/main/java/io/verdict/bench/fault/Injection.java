@@ -46,7 +46,7 @@ public record Injection(
     return injections;
   }
 
-  long getEndNanos() {
+  public long getEndNanos() {
     return startNanos + durationNanos;
   }
 }

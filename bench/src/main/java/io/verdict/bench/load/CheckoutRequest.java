@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class CheckoutRequest {
   private static final long MAX_LOOKUP_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** What the requests of one checkout share; a customer's retry is a second request. */
+  /** What the requests of one checkout share; a customer's retry or a hedge is another request. */
   static final class Checkout {
     final long id;
     final long arrivalNanos;
@@ -52,20 +52,30 @@ final class CheckoutRequest {
   private final LoadContext context;
   private final Workload.Checkouts settings;
   private final Checkout checkout;
-  private final ProducerSlot slot;
+  private final HedgeScheduler hedges;
   private final Runnable completionHandler;
   private final String orderId;
   private final Api api;
 
+  private ProducerSlot slot;
   private int attempt;
   private int recordCount;
   private long backoffNanos;
+  private boolean isCommitPending;
+
+  /** Whether a hedge has taken over the retries. */
+  private boolean isSuperseded;
 
   /** The key handle of an earlier attempt that may still commit. */
   private @Nullable Handle unresolvedKeyHandle;
 
   CheckoutRequest(
-      LoadContext context, Checkout checkout, ProducerSlot slot, Runnable completionHandler) {
+      LoadContext context,
+      HedgeScheduler hedges,
+      Checkout checkout,
+      ProducerSlot slot,
+      Runnable completionHandler) {
+    this.hedges = hedges;
     this.context = context;
     this.checkout = checkout;
     this.slot = slot;
@@ -160,7 +170,21 @@ final class CheckoutRequest {
 
   private void callCommit(long startNanos, Supplier<CompletableFuture<Reply>> commit) {
     context.recordEvent(new CommitCall(startNanos, checkout.id, attempt));
+    isCommitPending = true;
     makeCall(Call.COMMIT, startNanos, commit, this::finishAttempt);
+    if (isCommitPending && hedges.isEnabled()) {
+      hedges.watchCall(this, attempt);
+    }
+  }
+
+  /** Starts a request at another producer, if {@code watchedAttempt} is still unanswered. */
+  void hedgeCall(int watchedAttempt) {
+    if (isCommitPending && attempt == watchedAttempt && !checkout.isCommitted && !isExpired()) {
+      isSuperseded = true;
+      context.counters.countReason("COMMIT HEDGED");
+      ProducerSlot otherSlot = hedges.drawOtherSlot(slot);
+      otherSlot.submitRequest(new CheckoutRequest(context, hedges, checkout, otherSlot, () -> {}));
+    }
   }
 
   private void callAbort(Transaction transaction) {
@@ -168,6 +192,7 @@ final class CheckoutRequest {
   }
 
   private void finishAttempt(Reply reply) {
+    isCommitPending = false;
     slot.finishAttempt();
     Handle handle = reply.handle();
     if (reply.result() == Result.UNKNOWN && api.isOneCall()) {
@@ -204,9 +229,15 @@ final class CheckoutRequest {
   }
 
   private void retryCheckout() {
-    if (isExpired()) {
+    if (hedges.isEnabled() && checkout.isCommitted) {
+      finishRequest();
+    } else if (isExpired()) {
       endRetries();
+    } else if (isSuperseded) {
+      // Closing the key before the timeout would abort the hedge.
+      context.scheduleTask(settings.maxRetryBackoff().toNanos(), this::retryCheckout);
     } else {
+      slot = hedges.isEnabled() ? hedges.drawOtherSlot(slot) : slot;
       slot.scheduleRetry(this, drawBackoffNanos());
     }
   }
@@ -237,7 +268,7 @@ final class CheckoutRequest {
   /** Sometimes asks for a final outcome again, later and through another client. */
   private void finishWithLookup(Reply reply) {
     Handle handle = reply.handle();
-    if (handle == null || !context.drawEvent(settings.lookupFraction())) {
+    if (handle == null || !context.drawEvent(context.lookupFraction)) {
       finishRequest();
       return;
     }

@@ -15,13 +15,16 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Function;
 
-/** One producer's view of a shared loop, which can delay its messages or pause it alone. */
+/** One producer's view of a shared loop, which can delay, pause or isolate it alone. */
 final class ImpairedLoop extends ForwardingLoop<EventLoop> {
   private record Output(long dueNanos, Runnable action) {}
 
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private final Queue<Output> delayedOutputs = new ArrayDeque<>();
+  private final Queue<Runnable> heldInputs = new ArrayDeque<>();
   private int pauseCount;
+  private int isolationCount;
+  private long isolationStartNanos;
   private long sendDelayNanos;
 
   ImpairedLoop(EventLoop loop) {
@@ -69,8 +72,15 @@ final class ImpairedLoop extends ForwardingLoop<EventLoop> {
   private void applyImpairment(LoadImpairment impairment, int sign) {
     if (impairment.delayNanos() == LoadImpairment.PAUSED) {
       pauseCount += sign;
+    } else if (impairment.delayNanos() == LoadImpairment.ISOLATED) {
+      isolationStartNanos = isolationCount == 0 ? loop.getMonotonicNanos() : isolationStartNanos;
+      isolationCount += sign;
+      releaseOutputs();
     } else {
       sendDelayNanos += sign * impairment.delayNanos();
+    }
+    while (isolationCount == 0 && !heldInputs.isEmpty()) {
+      runOrDefer(heldInputs.remove());
     }
     while (pauseCount == 0 && !deferredTasks.isEmpty()) {
       deferredTasks.remove().run();
@@ -85,8 +95,16 @@ final class ImpairedLoop extends ForwardingLoop<EventLoop> {
     }
   }
 
+  private void receiveInput(Runnable task) {
+    if (isolationCount > 0) {
+      heldInputs.add(task);
+    } else {
+      runOrDefer(task);
+    }
+  }
+
   private boolean isDelaying() {
-    return sendDelayNanos > 0 || !delayedOutputs.isEmpty();
+    return isolationCount > 0 || sendDelayNanos > 0 || !delayedOutputs.isEmpty();
   }
 
   /** Keeps the order of the outputs when the delay falls. */
@@ -98,6 +116,9 @@ final class ImpairedLoop extends ForwardingLoop<EventLoop> {
   }
 
   private void releaseOutputs() {
+    if (isolationCount > 0) {
+      return;
+    }
     long nowNanos = loop.getMonotonicNanos();
     while (!delayedOutputs.isEmpty() && delayedOutputs.element().dueNanos() <= nowNanos) {
       delayedOutputs.remove().action().run();
@@ -174,7 +195,9 @@ final class ImpairedLoop extends ForwardingLoop<EventLoop> {
 
     @Override
     public long getLastReceiveNanos() {
-      return connection.getLastReceiveNanos();
+      return Math.min(
+          connection.getLastReceiveNanos(),
+          isolationCount > 0 ? isolationStartNanos : Long.MAX_VALUE);
     }
 
     /** Loses the delayed messages, as a connection may lose any suffix. */
@@ -185,17 +208,17 @@ final class ImpairedLoop extends ForwardingLoop<EventLoop> {
 
     @Override
     public void onOpen(Connection source) {
-      runOrDefer(() -> runIfOpen(() -> handler.onOpen(this)));
+      receiveInput(() -> runIfOpen(() -> handler.onOpen(this)));
     }
 
     @Override
     public void onMessage(Connection source, Message message) {
-      runOrDefer(() -> runIfOpen(() -> handler.onMessage(this, message)));
+      receiveInput(() -> runIfOpen(() -> handler.onMessage(this, message)));
     }
 
     @Override
     public void onClose(Connection source, CloseReason reason, String detail) {
-      runOrDefer(() -> handler.onClose(this, reason, detail));
+      receiveInput(() -> handler.onClose(this, reason, detail));
     }
 
     private void runIfOpen(Runnable task) {

@@ -24,6 +24,9 @@ final class LoadContext {
   final LoadCounters counters;
   final SplittableRandom random;
 
+  /** The workload's, except during a {@code load-lookups} fault. */
+  double lookupFraction;
+
   private final EventLoop loop;
   private final LongSupplier clock;
   private final Consumer<Event> history;
@@ -46,6 +49,7 @@ final class LoadContext {
     this.loop = loop;
     this.clock = clock;
     this.history = history;
+    lookupFraction = workload.checkouts().lookupFraction();
   }
 
   long getNanos() {

@@ -1,6 +1,8 @@
 package io.verdict.bench.load;
 
+import io.verdict.bench.fault.Injection;
 import io.verdict.bench.load.CheckoutRequest.Checkout;
+import io.verdict.bench.workload.FaultSpec;
 import io.verdict.bench.workload.WeightedSampler;
 import io.verdict.bench.workload.Workload;
 import io.verdict.testkit.history.Event.Arrival;
@@ -32,6 +34,7 @@ final class LoadGenerator {
   private final Workload workload;
   private final int generatorCount;
   private final List<ProducerSlot> slots = new ArrayList<>();
+  private final HedgeScheduler hedges;
   private final WeightedSampler slotSampler;
   private final double loadShare;
   private final double peakRate;
@@ -53,6 +56,7 @@ final class LoadGenerator {
     for (int index : indexes) {
       slots.add(new ProducerSlot(context, index, context.payloads.createTransactionalId(index)));
     }
+    hedges = new HedgeScheduler(context, slots);
     double skew = workload.producers().skew();
     slotSampler = WeightedSampler.createZipf(IntStream.of(indexes), skew);
     loadShare =
@@ -94,6 +98,15 @@ final class LoadGenerator {
     }
     if (workload.producers().replacementsPerSecond() > 0) {
       context.scheduleTask(delayNanos, this::scheduleReplacement);
+    }
+    for (Injection injection : Injection.planInjections(workload)) {
+      if (injection.action() instanceof FaultSpec.LoadLookups lookups) {
+        context.scheduleTask(
+            delayNanos + injection.startNanos(), () -> context.lookupFraction = lookups.fraction());
+        context.scheduleTask(
+            delayNanos + injection.getEndNanos(),
+            () -> context.lookupFraction = workload.checkouts().lookupFraction());
+      }
     }
   }
 
@@ -150,12 +163,12 @@ final class LoadGenerator {
     if (checkout.intent == Intent.COMMIT
         && context.drawEvent(workload.checkouts().duplicateFraction())) {
       ProducerSlot otherSlot = slots.get(context.random.nextInt(slots.size()));
-      var duplicate = new CheckoutRequest(context, checkout, otherSlot, () -> {});
+      var duplicate = new CheckoutRequest(context, hedges, checkout, otherSlot, () -> {});
       context.scheduleTask(
           context.random.nextLong(MAX_DUPLICATE_DELAY_NANOS),
           () -> otherSlot.submitRequest(duplicate));
     }
-    return new CheckoutRequest(context, checkout, slot, completionHandler);
+    return new CheckoutRequest(context, hedges, checkout, slot, completionHandler);
   }
 
   private Intent drawIntent() {

@@ -73,7 +73,7 @@ final class LoadRunner {
     }
     Workload.require(
         impairments.isEmpty() || driverType == DriverType.NATIVE,
-        "load-delay and load-pause need the native driver");
+        "load-delay, load-pause and load-isolate need the native driver");
   }
 
   void openClients() throws IOException, InterruptedException, ExecutionException {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param answerCounts answers other than a commit call's {@code COMMITTED}, over the whole run
  * @param timeline null if no checkout was sampled
  * @param faults null if the workload has none
+ * @param nodeExits one message for each node that exited by itself, which fails the run
  * @param timeSeries one entry per second of load, including the warm-up
  */
 public record BenchmarkReport(
@@ -30,6 +31,7 @@ public record BenchmarkReport(
     Map<String, Long> answerCounts,
     @Nullable Timeline timeline,
     @Nullable FaultReport faults,
+    List<String> nodeExits,
     CheckResult check,
     String outputDirectory,
     List<Second> timeSeries) {
@@ -111,6 +113,7 @@ public record BenchmarkReport(
     if (faults != null) {
       text.append(faults.formatText());
     }
+    nodeExits.forEach(message -> text.append("FAILED: ").append(message).append("\n"));
     return text.append(check.formatText()).toString();
   }
 }

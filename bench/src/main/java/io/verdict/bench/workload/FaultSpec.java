@@ -47,11 +47,14 @@ public record FaultSpec(
   /** What one occurrence does. */
   public sealed interface Action {
     default boolean impairsLoad() {
-      return this instanceof LoadDelay || this instanceof LoadPause;
+      return this instanceof LoadDelay
+          || this instanceof LoadPause
+          || this instanceof LoadIsolation
+          || this instanceof LoadLookups;
     }
 
     default boolean needsTarget() {
-      return !impairsLoad() && !(this instanceof ProducerAction);
+      return !impairsLoad() && !(this instanceof ProducerAction) && !(this instanceof Traffic);
     }
   }
 
@@ -79,6 +82,17 @@ public record FaultSpec(
       }
     }
   }
+
+  /**
+   * Holds all messages of a random {@code fraction} of the load's producers, in both directions.
+   */
+  public record LoadIsolation(double fraction) implements Action {}
+
+  /** Replaces the workload's fraction of outcomes that are queried again. */
+  public record LoadLookups(double fraction) implements Action {}
+
+  /** Runs stock consumers that replay the workload's topics, or else stock bulk producers. */
+  public record Traffic(boolean isReplay, int clientCount) implements Action {}
 
   /** Leaves a transaction open on {@code partitionCount} partitions. */
   public record ProducerAction(ProducerFailure failure, int partitionCount) implements Action {}
@@ -170,7 +184,8 @@ public record FaultSpec(
       Action action, FaultClient client, Set<Integer> downNodeIds, Random random)
       throws IOException {
     if (!action.needsTarget()) {
-      throw new IllegalArgumentException("Producer faults are available only in a workload");
+      throw new IllegalArgumentException(
+          "Faults without a target are available only in a workload");
     }
     List<Integer> nodeIds = drawNodeIds(client, downNodeIds, random);
     Function<Random, Fault> factory;
@@ -231,6 +246,10 @@ public record FaultSpec(
               options.takeNumber("percent", 100, 100) / 100, options.takeDuration("delay", ""));
       case "load-pause" ->
           new LoadPause(options.takeDuration("pause", ""), options.takeDuration("interval", ""));
+      case "load-isolate" -> new LoadIsolation(options.takeNumber("percent", 100, 100) / 100);
+      case "load-lookups" -> new LoadLookups(options.takeNumber("percent", 100, 100) / 100);
+      case "replay", "bulk-write" ->
+          new Traffic(name.equals("replay"), options.takeInt("clients", 1, 1, 100));
       case "clock-skew" -> takeClockSkew(options);
       case "depose" -> createAction(new Fault.Depose());
       case "handover" -> createAction(new Fault.Handover());
@@ -247,7 +266,8 @@ public record FaultSpec(
                   + name
                   + "' is not fsync-stall, disk-full, delay, partition, drop-responses, clock-skew,"
                   + " link-delay, packet-loss, throttle, read-stall, depose, handover, pause, kill,"
-                  + " stop, rolling-restart, load-{delay,pause} or producer-{kill,pause,idle,replace}");
+                  + " stop, rolling-restart, replay, bulk-write, load-{delay,pause,isolate,lookups}"
+                  + " or producer-{kill,pause,idle,replace}");
     };
   }
 

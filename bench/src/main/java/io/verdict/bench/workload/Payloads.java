@@ -24,6 +24,7 @@ public final class Payloads {
   static final int MAX_VALUE_BYTES = 1_000_000;
 
   private static final int RUN_ID_POSITION = 4;
+  private static final byte[] HOT_KEY = "product-hot".getBytes(US_ASCII);
 
   private final Workload workload;
   private final long runId;
@@ -70,12 +71,15 @@ public final class Payloads {
     for (int topicIndex = 0; topicIndex < workload.topics().size(); topicIndex++) {
       Topic topic = workload.topics().get(topicIndex);
       for (int count = topic.recordCount().drawValue(random); count > 0; count--) {
+        boolean isHot = topic.hotKeyFraction() > 0 && random.nextDouble() < topic.hotKeyFraction();
         byte[] key =
-            switch (topic.keyDistribution()) {
-              case ORDER -> orderKey;
-              case UNIFORM -> createProductKey(random.nextInt(topic.keyCount()));
-              case ZIPF -> createProductKey(keySamplers.get(topicIndex).drawIndex(random));
-            };
+            isHot
+                ? HOT_KEY
+                : switch (topic.keyDistribution()) {
+                  case ORDER -> orderKey;
+                  case UNIFORM -> createProductKey(random.nextInt(topic.keyCount()));
+                  case ZIPF -> createProductKey(keySamplers.get(topicIndex).drawIndex(random));
+                };
         byte[] value = createValue(checkoutId, attempt, records.size(), topicIndex, key, random);
         records.add(new ProducerRecord<>(topic.name(), key, value));
       }

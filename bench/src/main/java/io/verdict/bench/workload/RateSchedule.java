@@ -8,13 +8,16 @@ import java.util.List;
  * after the last. Without points the load is a closed loop, as fast as the in-flight limit allows.
  */
 public record RateSchedule(List<Point> points) {
-  private static final int MAX_RATE = 10_000_000;
+  static final int MAX_RATE = 10_000_000;
 
   /** The rate at a time since the start of the warm-up. */
   public record Point(long timeNanos, double rate) {}
 
-  /** Parses {@code unlimited}, a number, or a list such as {@code 0s:1000, 30s:40000}. */
-  static RateSchedule parse(String text) {
+  /**
+   * Parses {@code unlimited}, a number, or a list such as {@code 0s:1000, 30s:40000}, and
+   * multiplies each rate by {@code scale}.
+   */
+  static RateSchedule parse(String text, double scale) {
     if (text.equalsIgnoreCase("unlimited")) {
       return new RateSchedule(List.of());
     }
@@ -29,11 +32,14 @@ public record RateSchedule(List<Point> points) {
       if (!points.isEmpty() && timeNanos < points.get(points.size() - 1).timeNanos()) {
         throw new IllegalArgumentException("point '" + item + "' is earlier than the previous one");
       }
-      points.add(new Point(timeNanos, Settings.parseNumber(parts.get(1), MAX_RATE)));
+      points.add(new Point(timeNanos, scale * Settings.parseNumber(parts.get(1), MAX_RATE)));
     }
     RateSchedule schedule = new RateSchedule(List.copyOf(points));
     if (schedule.getPeakRate() == 0) {
       throw new IllegalArgumentException("expected a rate above 0 at some time");
+    }
+    if (schedule.getPeakRate() > MAX_RATE) {
+      throw new IllegalArgumentException("expected at most " + MAX_RATE + " after rate.scale");
     }
     return schedule;
   }

@@ -59,7 +59,8 @@ public record Workload(
       Range valueBytes,
       KeyDistribution keyDistribution,
       int keyCount,
-      double keyExponent) {}
+      double keyExponent,
+      double hotKeyFraction) {}
 
   /** How a record's key is chosen. */
   public enum KeyDistribution {
@@ -106,7 +107,8 @@ public record Workload(
       Duration transactionTimeout,
       Duration retryTimeout,
       Duration retryBackoff,
-      Duration maxRetryBackoff) {}
+      Duration maxRetryBackoff,
+      Duration hedgeDelay) {}
 
   /** Each of {@code readerCount} readers receives every record, with several consumers. */
   public record Consumers(
@@ -157,7 +159,9 @@ public record Workload(
     require(timeScale >= 0.01, "time.scale is below 0.01");
     long durationSeconds = takeSeconds(settings, "duration", "30s", 1).toSeconds();
     Duration duration = Duration.ofSeconds((long) Math.ceil(durationSeconds * timeScale));
-    RateSchedule rate = settings.takeValue("rate", "1000", RateSchedule::parse);
+    double rateScale = settings.takeNumber("rate.scale", 1, RateSchedule.MAX_RATE);
+    RateSchedule rate =
+        settings.takeValue("rate", "1000", text -> RateSchedule.parse(text, rateScale));
     long startSeconds =
         settings.takeValue(
             "start.time", "0", text -> Integer.toUnsignedLong(Integer.parseUnsignedInt(text)));
@@ -214,6 +218,9 @@ public record Workload(
     require(
         checkouts.isKeyed() || checkouts.duplicateFraction() == 0,
         "duplicate.percent needs idempotency.keys = true");
+    require(
+        checkouts.isKeyed() || checkouts.hedgeDelay().isZero(),
+        "hedge.delay needs idempotency.keys = true");
     require(checkouts.transactionTimeout().toMillis() > 0, "transaction.timeout is below 1ms");
     require(checkouts.retryBackoff().toMillis() > 0, "retry.backoff is below 1ms");
     require(
@@ -262,7 +269,8 @@ public record Workload(
         settings.takeChoice(
             prefix + "key.distribution", "order", List.of(KeyDistribution.values())),
         settings.takeInt(prefix + "key.count", 1_000_000, 1, 10_000_000),
-        settings.takeNumber(prefix + "key.exponent", 1, 10));
+        settings.takeNumber(prefix + "key.exponent", 1, 10),
+        settings.takePercent(prefix + "key.hot.percent"));
   }
 
   private static Producers takeProducers(Settings settings) {
@@ -293,7 +301,8 @@ public record Workload(
         settings.takeDuration("transaction.timeout", "10s"),
         settings.takeDuration("retry.timeout", "30s"),
         settings.takeDuration("retry.backoff", "10ms"),
-        settings.takeDuration("retry.backoff.max", "250ms"));
+        settings.takeDuration("retry.backoff.max", "250ms"),
+        settings.takeDuration("hedge.delay", "0s"));
   }
 
   /** An empty value switches off a fault of the extended file. */

@@ -124,6 +124,47 @@ class LoadGeneratorTest {
   }
 
   @Test
+  void givesAnUnansweredKeyToAnotherProducerWhileTheFirstCallContinues() {
+    scriptedResults.addAll(List.of(Result.UNKNOWN, Result.COMMITTED, Result.DUPLICATE_KEY));
+
+    // The calls start at 0, 60 and 120 ms. The first is neither retried nor resolved.
+    assertThat(runSingleCheckout(Map.of("hedge.delay", "60ms")))
+        .containsExactly("0 COMMIT UNKNOWN", "1 COMMIT COMMITTED", "2 COMMIT DUPLICATE_KEY");
+    assertThat(getEvents(Begin.class)).map(Begin::producer).containsExactly(0, 1, 0);
+    assertThat(counters.committedCheckouts.sum()).isEqualTo(1);
+  }
+
+  @Test
+  void hedgesNoAnsweredCall() {
+    assertThat(runSingleCheckout(Map.of("hedge.delay", "150ms")))
+        .containsExactly("0 COMMIT COMMITTED");
+  }
+
+  @Test
+  void closesAHedgedKeyOnlyAfterTheRetryTimeout() {
+    scriptedResults.addAll(
+        List.of(Result.UNKNOWN, Result.UNKNOWN, Result.KEY_CLOSED, Result.KEY_CLOSED));
+
+    assertThat(runSingleCheckout(Map.of("hedge.delay", "60ms", "retry.timeout", "110ms")))
+        .containsExactly(
+            "0 COMMIT UNKNOWN",
+            "1 COMMIT UNKNOWN",
+            "1 RESOLVE_KEY KEY_CLOSED",
+            "0 RESOLVE_KEY KEY_CLOSED");
+    assertThat(counters.failedCheckouts.sum()).isEqualTo(1);
+  }
+
+  @Test
+  void looksUpEveryOutcomeOnlyDuringALookupFault() {
+    runWorkload(
+        Map.of("rate", "1000", "duration", "10s", "fault.flood", "load-lookups at=2s for=3s"));
+
+    assertThat(
+            getEvents(Answer.class).stream().filter(answer -> answer.call() != Call.COMMIT).count())
+        .isCloseTo(3_000, withinPercentage(5));
+  }
+
+  @Test
   void timesAnAnswerWhenItsCallReturnsOnAnotherThread() {
     replyExecutor =
         completion -> {
@@ -137,11 +178,24 @@ class LoadGeneratorTest {
         .isCloseTo(CALL_NANOS, withinPercentage(5));
   }
 
+  /** Runs two producers, and returns the answers. The seed draws one arrival, at the first one. */
+  private List<String> runSingleCheckout(Map<String, String> overrides) {
+    Map<String, String> entries = new HashMap<>(overrides);
+    entries.putAll(Map.of("rate", "1", "duration", "1s", "producers", "2", "producer.skew", "10"));
+    runWorkload(entries);
+    assertThat(getEvents(Arrival.class)).hasSize(1);
+    return formatFirstAnswers();
+  }
+
   /** Runs a serial closed loop, and returns the answers about its first checkout. */
   private List<String> runFirstCheckout(Map<String, String> overrides) {
     Map<String, String> entries = new HashMap<>(overrides);
     entries.putAll(Map.of("rate", "unlimited", "duration", "1s", "producer.max.in.flight", "1"));
     runWorkload(entries);
+    return formatFirstAnswers();
+  }
+
+  private List<String> formatFirstAnswers() {
     return getEvents(Answer.class).stream()
         .filter(answer -> answer.checkoutId() == 0)
         .map(answer -> answer.attempt() + " " + answer.call() + " " + answer.result())

@@ -48,6 +48,20 @@ class PayloadsTest {
     assertThat(hottestKeyCount).isCloseTo(12_000, withinPercentage(3));
   }
 
+  @Test
+  void givesTheHotKeyItsShare() {
+    Payloads skewed =
+        new Payloads(
+            Workload.parse(Map.of("topics", "stock", "topic.stock.key.hot.percent", "12")), 1);
+
+    long hotKeyCount =
+        LongStream.range(0, 50_000)
+            .mapToObj(id -> new String(skewed.createRecords(id, 0, "o").get(0).key(), US_ASCII))
+            .filter("product-hot"::equals)
+            .count();
+    assertThat(hotKeyCount).isCloseTo(6_000, withinPercentage(5));
+  }
+
   private boolean isIntact(ConsumerRecord<byte[], byte[]> record, int topicIndex) {
     Delivery delivery = payloads.parseDelivery(record, topicIndex, 0, 0, 0);
     return delivery != null && delivery.intact();

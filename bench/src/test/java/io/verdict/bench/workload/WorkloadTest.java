@@ -19,6 +19,16 @@ class WorkloadTest {
   private static final Path CHECKOUT_FILE = WORKLOAD_DIRECTORY.resolve("checkout");
 
   @Test
+  void scalesEveryRate() {
+    Workload workload =
+        Workload.parse(Map.of("topics", "orders", "rate", "0s:0.5, 10s:2", "rate.scale", "1000"));
+
+    assertThat(workload.rate().points())
+        .map(RateSchedule.Point::rate)
+        .containsExactly(500.0, 2000.0);
+  }
+
+  @Test
   void parsesEveryShippedWorkload() throws IOException {
     try (var files = Files.walk(WORKLOAD_DIRECTORY)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
@@ -84,7 +94,7 @@ class WorkloadTest {
   @ParameterizedTest
   @CsvSource({"0, 100", "10, 100", "15, 200", "20, 900", "99, 900"})
   void interpolatesRateAndAllowsSteps(int second, double expectedRate) {
-    RateSchedule schedule = RateSchedule.parse("10s:100, 20s:300, 20s:900");
+    RateSchedule schedule = RateSchedule.parse("10s:100, 20s:300, 20s:900", 1);
     assertThat(schedule.getRate(Duration.ofSeconds(second).toNanos())).isEqualTo(expectedRate);
   }
 }
