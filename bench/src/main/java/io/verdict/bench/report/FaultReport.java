@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param electionCount the elections of the metadata log and the shards in the measured time
  * @param partitionLeaderChangeCount the new leader epochs of the workload's partitions in that time
  * @param disruptedSeconds for how long some quorum may have been lost, which pauses time limits
- * @param baselineLatency of the checkouts from the end of the warm-up until a second before the
+ * @param calmLatency of the checkouts from the end of the warm-up until a second before the
  *     first of {@code impacts}
  * @param impacts one for each occurrence of a fault whose schedule starts after the warm-up
  * @param errors faults that were not injected, and nodes that did not return; each fails the run
@@ -18,7 +18,7 @@ public record FaultReport(
     long electionCount,
     long partitionLeaderChangeCount,
     double disruptedSeconds,
-    BenchmarkReport.Latency baselineLatency,
+    BenchmarkReport.Latency calmLatency,
     List<FaultImpact> impacts,
     List<Effect> effects,
     List<String> errors) {
@@ -81,7 +81,7 @@ public record FaultReport(
                 .formatted(electionCount, partitionLeaderChangeCount, disruptedSeconds));
     effects.forEach(effect -> text.append(effect.formatText()));
     if (!impacts.isEmpty()) {
-      text.append("Before the faults ").append(baselineLatency.formatText()).append('\n');
+      text.append("Before the faults ").append(calmLatency.formatText()).append('\n');
       text.append(FaultImpact.TEXT_HEADER);
       impacts.forEach(impact -> text.append(impact.formatText()));
     }
