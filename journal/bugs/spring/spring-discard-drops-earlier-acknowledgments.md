@@ -5,3 +5,5 @@
 - **Cause:** the container stores only a partition's highest acknowledged offset. `AsyncAcknowledgments.discardOffsets` removes that entry, which also represents the earlier records.
 - **Fix:** `AttemptListeners.invokeRecordListener` defers the acknowledgment until the call ends, and drops it after a cluster failure. The bug remains with an advice chain and, according to the source, with `asyncAcks`. A revert would lose the third order.
 - **Test:** `ListenerErrorHandlerTest.commitsTheAcknowledgmentBeforeAnAbortedRecord`. `commitsTheAcknowledgmentBeforeAnAbortWithAnAdviceChain` is expected to fail.
+
+Release 0.4.0 [ends this](../../decisions/spring-listener-forms.md), and replaces the tests named here.

@@ -5,3 +5,5 @@
 - **Cause:** Spring commits acknowledged offsets before it calls a seeking error handler, so the starter discards the acknowledgment too late.
 - **Fix:** [the acknowledgment is deferred](spring-discard-drops-earlier-acknowledgments.md) until the call ends. That excludes `MANUAL_IMMEDIATE`, which must commit at once, `asyncAcks` and an advice chain.
 - **Test:** `ListenerErrorHandlerTest.commitsNoOffsetThatWasAcknowledgedBeforeTheAbort` and `commitsNoEarlyAcknowledgmentWithRetryTopics`. `commitsNoEarlyAcknowledgmentWithManualImmediateAckMode` is expected to fail.
+
+Release 0.4.0 [ends this](../../decisions/spring-listener-forms.md), and replaces the tests named here.

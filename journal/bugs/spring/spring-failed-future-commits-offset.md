@@ -1,4 +1,4 @@
-# Spring commits the offset of a future whose own transaction aborted (open)
+# Spring commits the offset of a future whose own transaction aborted
 
 - **Found by:** the starter's fixer.
 - **Showed:** a listener returned the future of a worker's `executeInTransaction`, and an outage lost 39 of 60 orders.
@@ -10,3 +10,5 @@
   That cannot help a transactional container, which is Spring Boot's default with a transaction id prefix.
 - **Test:** `ListenerErrorHandlerTest.commitsNoOffsetOfAFutureWhoseOwnTransactionAborted`, `redeliversAFailedFutureWithoutRetryTopics` and `redeliversSeveralFailedFuturesWithoutRetryTopics`, expected to fail.
   The last has the setup that `redeliversFromTheFirstOfSeveralFailedFutures` had before the attempt was reverted.
+
+Release 0.4.0 [ends this](../../decisions/spring-listener-forms.md), and replaces the tests named here.

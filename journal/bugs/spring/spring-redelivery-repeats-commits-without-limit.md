@@ -8,3 +8,5 @@
 - **Open:** with retry topics or Spring Kafka 4.2, Spring passes a failed future to the error handler, which seeks: 1,482 duplicates on 4.2.0, as before those attempts.
   A fix must skip and acknowledge the records whose futures succeeded. That was not tried.
 - **Test:** `ListenerErrorHandlerTest.repeatsNoRecordWhoseFutureSucceeded`, expected to fail.
+
+Release 0.4.0 [ends this](../../decisions/spring-listener-forms.md), and replaces the tests named here.

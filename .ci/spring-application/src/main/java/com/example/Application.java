@@ -10,17 +10,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.TransactionAbortableException;
+import org.springframework.beans.BeansException;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.beans.factory.annotation.Value;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.SpringBootApplication;
+import org.springframework.context.ApplicationContext;
 import org.springframework.kafka.annotation.KafkaListener;
+import org.springframework.kafka.config.KafkaListenerEndpointRegistry;
 import org.springframework.kafka.core.KafkaTemplate;
 import org.springframework.kafka.core.ProducerFactory;
 import org.springframework.kafka.transaction.KafkaTransactionManager;
@@ -40,6 +44,7 @@ public class Application {
   @Autowired OutcomeProducer<String, String> producer;
   @Autowired OutcomeResolver resolver;
   @Autowired MeterRegistry registry;
+  @Autowired KafkaListenerEndpointRegistry listeners;
 
   @Value("${node.pid}")
   String nodePid;
@@ -48,6 +53,8 @@ public class Application {
     try (var context = SpringApplication.run(Application.class, arguments)) {
       Application application = context.getBean(Application.class);
       application.checkDelivery();
+      application.checkMissingTopic();
+      checkRefusal(context);
       application.checkCommitInDoubt();
     }
   }
@@ -60,6 +67,36 @@ public class Application {
   @KafkaListener(id = "audit", topics = "audit")
   void receiveAuditValue(String value) {
     auditValues.add(value);
+  }
+
+  @KafkaListener(id = "misconfigured", topics = "orders")
+  void copyToMissingTopic(String value) {
+    template.send("absent", "key", value);
+  }
+
+  static class FutureListener {
+    @KafkaListener(id = "future", topics = "orders")
+    CompletionStage<Void> copyOrder(String value) {
+      return CompletableFuture.completedFuture(null);
+    }
+  }
+
+  static void checkRefusal(ApplicationContext context) {
+    try {
+      context.getAutowireCapableBeanFactory().createBean(FutureListener.class);
+      throw new AssertionError("A listener that returns a future was accepted");
+    } catch (BeansException refusal) {
+      String message = refusal.getMostSpecificCause().getMessage();
+      checkEqual("The start of: " + message, true, message.startsWith("Listener 'future'"));
+    }
+  }
+
+  void checkMissingTopic() throws InterruptedException {
+    var container = listeners.getListenerContainer("misconfigured");
+    for (int count = 0; count < 1_200 && container.isRunning(); count++) {
+      Thread.sleep(100);
+    }
+    checkEqual("Whether the container of a missing topic runs", false, container.isRunning());
   }
 
   void checkDelivery() throws InterruptedException {

@@ -1,8 +1,13 @@
 package io.verdict.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.verdict.client.consumer.AtMostOnceConsumer;
+import io.verdict.client.consumer.CutoverRequiredException;
+import io.verdict.client.consumer.ReconciliationCause;
+import io.verdict.client.consumer.RecordHandler;
 import io.verdict.server.node.NodeConfig.Role;
 import java.io.IOException;
 import java.net.URI;
@@ -16,13 +21,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -180,6 +189,75 @@ class StatefulFrameworksIT {
       assertThat(consumeValues(kafkaServers, "verdict.orders"))
           .isEqualTo(listNumbers(2_200, 2_300));
     }
+    checkCutover();
+  }
+
+  /** The topic's older records were processed before the migration. */
+  private static void checkCutover() throws Exception {
+    List<String> charges = new ArrayList<>();
+    String[] cutover = {"cutover", "--group", "charges", "--topic", "orders", "--end-offsets"};
+    try (var consumer = openChargeConsumer(charges)) {
+      assertThatThrownBy(() -> processRecords(consumer, 1))
+          .isInstanceOf(CutoverRequiredException.class);
+      assertThat(cluster.runClientCommand(cutover).error()).contains("has members");
+    }
+    assertThat(cluster.runClientCommand(cutover).exitCode()).isZero();
+    try (var producer = clients.openProducer(Map.of())) {
+      producer.send(new ProducerRecord<>("orders", "2300", "2300")).get();
+    }
+    try (var consumer = openChargeConsumer(charges)) {
+      processRecords(consumer, 1);
+    }
+    try (var consumer = openConsumer(verdictServers, "charges")) {
+      consumer.commitSync(Map.of(new TopicPartition("orders", 0), new OffsetAndMetadata(0)));
+    }
+    try (var consumer = openChargeConsumer(charges)) {
+      processRecords(consumer, 2_301);
+    }
+    assertThat(charges).containsExactly("2300");
+  }
+
+  private static AtMostOnceConsumer<String, String> openChargeConsumer(List<String> calls) {
+    return AtMostOnceConsumer.open(
+        Map.of(
+            "bootstrap.servers",
+            verdictServers,
+            "group.id",
+            "charges",
+            "key.deserializer",
+            StringDeserializer.class,
+            "value.deserializer",
+            StringDeserializer.class),
+        List.of("orders"),
+        new RecordHandler<String, String>() {
+          @Override
+          public String getIdempotencyKey(ConsumerRecord<String, String> order) {
+            return "charge:" + order.key();
+          }
+
+          @Override
+          public void processRecord(ConsumerRecord<String, String> order) {
+            calls.add(order.key());
+          }
+
+          @Override
+          public void reconcileRecord(
+              ConsumerRecord<String, String> order, ReconciliationCause cause) {
+            calls.add(cause.reason() + " " + order.key());
+          }
+        },
+        Runnable::run);
+  }
+
+  private static void processRecords(AtMostOnceConsumer<?, ?> consumer, int expectedCount) {
+    AtomicInteger recordCount = new AtomicInteger();
+    await()
+        .pollInSameThread()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                recordCount.addAndGet(consumer.processRecords(Duration.ofMillis(100)))
+                    >= expectedCount);
   }
 
   private static void killAndRestartNodes(int index) throws IOException {

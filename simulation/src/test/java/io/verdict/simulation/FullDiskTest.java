@@ -21,6 +21,7 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -108,36 +109,25 @@ class FullDiskTest {
     assertRecovery();
   }
 
-  @Test
-  void fullControllerMajorityRefusesAKafkaTransactionsFirstWrite() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void kafkaTransactionsWriteIsRetriedUntilSpaceReturns(boolean areControllersFull) {
     BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
     InitProducerIdResponseData epoch = client.initializeProducer(TRANSACTIONAL_ID);
-    fillDisks(scenario.cluster.controllers.subList(0, 2));
+    fillDisks(
+        (areControllersFull ? scenario.cluster.controllers : scenario.cluster.brokers)
+            .subList(0, 2));
     scenario.runFor(Duration.ofSeconds(1));
-    long startNanos = scenario.context.getNowNanos();
 
-    assertThat(sendBatch(client, epoch)).isEqualTo(Errors.TRANSACTION_ABORTABLE);
-    assertThat(client.endTransaction(TRANSACTIONAL_ID, epoch, /* isCommit= */ false))
-        .isEqualTo(Errors.NONE);
-    assertThat(Duration.ofNanos(scenario.context.getNowNanos() - startNanos))
-        .isLessThan(Duration.ofSeconds(1));
+    assertThat(scenario.cluster.brokers)
+        .map(broker -> client.callNode(broker, createProduce(epoch)))
+        .contains(Errors.NOT_ENOUGH_REPLICAS)
+        .isSubsetOf(Errors.NOT_ENOUGH_REPLICAS, Errors.NOT_LEADER_OR_FOLLOWER);
 
     scenario.cluster.nodes.forEach(node -> node.disk.clearFaults());
-    scenario.runFor(Duration.ofMillis(1_500));
-    epoch.setProducerEpoch((short) (epoch.producerEpoch() + 1));
     assertThat(sendBatch(client, epoch)).isEqualTo(Errors.NONE);
     assertThat(client.endTransaction(TRANSACTIONAL_ID, epoch, /* isCommit= */ true))
         .isEqualTo(Errors.NONE);
-  }
-
-  @Test
-  void fullBrokerMajorityRefusesAKafkaTransactionsWrite() {
-    BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
-    InitProducerIdResponseData epoch = client.initializeProducer(TRANSACTIONAL_ID);
-    fillDisks(scenario.cluster.brokers.subList(0, 2));
-    scenario.runFor(Duration.ofSeconds(1));
-
-    assertThat(sendBatch(client, epoch)).isEqualTo(Errors.TRANSACTION_ABORTABLE);
   }
 
   /** A two-phase producer such as Flink cannot write the acknowledged records again. */
@@ -329,6 +319,10 @@ class FullDiskTest {
   }
 
   private static Errors sendBatch(BlockingKafkaClient client, InitProducerIdResponseData epoch) {
+    return client.callLeader(PARTITION, createProduce(epoch));
+  }
+
+  private static ProduceRequestData createProduce(InitProducerIdResponseData epoch) {
     MemoryRecords records =
         MemoryRecords.withTransactionalRecords(
             Compression.NONE,
@@ -336,8 +330,7 @@ class FullDiskTest {
             epoch.producerEpoch(),
             0,
             new SimpleRecord(Topics.createValue(0, 0, 0)));
-    return client.callLeader(
-        PARTITION, KafkaRequests.createProduce(TRANSACTIONAL_ID, PARTITION, records));
+    return KafkaRequests.createProduce(TRANSACTIONAL_ID, PARTITION, records);
   }
 
   private void assertRecovery() {

@@ -223,7 +223,7 @@ class RegisteredTransactionTest {
     scenario.runFor(ofSeconds(10));
 
     assertThat(client.callNode(follower, createProduce(WRITTEN, 1)))
-        .isEqualTo(Errors.TRANSACTION_ABORTABLE);
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
     stoppedBrokers.forEach(SimulatedNode::startProcess);
 
     assertThat(commitTransaction()).isEqualTo(Errors.NONE);

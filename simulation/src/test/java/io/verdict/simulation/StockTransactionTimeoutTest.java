@@ -12,6 +12,7 @@ import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -113,6 +114,34 @@ class StockTransactionTimeoutTest {
     assertThat(commitTransaction()).isEqualTo(Errors.TRANSACTION_ABORTABLE);
   }
 
+  /** The retries keep the transaction open, but not beyond its timeout. */
+  @Test
+  void releasesReadersWhileAnotherPartitionsWriteIsRetried() {
+    TopicPartition offline = new TopicPartition(Topics.PERMANENT.get(1), 0);
+    SimulatedNode leader = findLeader();
+    SimulatedNode stopped =
+        scenario.cluster.brokers.stream().filter(node -> node != leader).findFirst().orElseThrow();
+    scenario.performOperation(
+        new AdminOperation.ReassignPartition(
+            offline.topic(), 0, new int[] {leader.getNodeId(), stopped.getNodeId()}));
+    scenario.runFor(ofSeconds(10));
+    stopped.killProcess();
+    scenario.runFor(ofSeconds(10));
+
+    for (int second = 20; second < TIMEOUT.toSeconds() - 5; second++) {
+      assertThat(client.callNode(leader, createProduce(offline)))
+          .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+      scenario.runFor(ofSeconds(1));
+    }
+    assertThat(findLeader().findPartition(getGroupId()).getLastStableOffset()).isZero();
+    for (int second = 0; second < 5 + 15; second++) {
+      client.callNode(leader, createProduce(offline));
+      scenario.runFor(ofSeconds(1));
+    }
+
+    assertThat(findLeader().findPartition(getGroupId()).getLastStableOffset()).isEqualTo(1);
+  }
+
   /** The metadata counts the added replica, but it is no voter. */
   @Test
   void expiresWhileAnAddedReplicaIsDown() {
@@ -198,6 +227,10 @@ class StockTransactionTimeoutTest {
 
   private Errors sendBatch(String topic) {
     TopicPartition partition = new TopicPartition(topic, 0);
+    return client.callLeader(partition, createProduce(partition));
+  }
+
+  private ProduceRequestData createProduce(TopicPartition partition) {
     MemoryRecords records =
         MemoryRecords.withTransactionalRecords(
             Compression.NONE,
@@ -205,7 +238,6 @@ class StockTransactionTimeoutTest {
             producer.producerEpoch(),
             0,
             new SimpleRecord(Topics.createValue(0, 0, 0)));
-    return client.callLeader(
-        partition, KafkaRequests.createProduce(TRANSACTIONAL_ID, partition, records));
+    return KafkaRequests.createProduce(TRANSACTIONAL_ID, partition, records);
   }
 }

@@ -184,7 +184,7 @@ class TransactionV1Test {
     scenario.cluster.controllers.forEach(node -> node.disk.limitUsableBytes(64 << 20));
     scenario.runFor(ofSeconds(3));
     assertThat(callCoordinator(epoch.createAddPartition(PARTITION))).isEqualTo(Errors.NONE);
-    assertThat(sendBatch(nextSequence)).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
+    assertThat(sendBatch(nextSequence)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
     client.connections.closeConnections();
 
     assertThat(abortTransaction()).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);

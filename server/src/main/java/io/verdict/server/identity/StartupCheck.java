@@ -11,6 +11,7 @@ import io.verdict.protocol.message.NodeMessage.PositionChallenge;
 import io.verdict.protocol.message.NodeMessage.StartupAnswer;
 import io.verdict.protocol.message.NodeMessage.StartupQuery;
 import io.verdict.protocol.metadata.ClusterDescription.Controller;
+import io.verdict.protocol.metadata.TimestampedIds;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
@@ -235,7 +236,7 @@ public final class StartupCheck {
         && answerCount == controllers.size()
         && loop.getActiveNanos() - startNanos >= foundingDelayNanos
         && foreignNodes.listNodeIds().isEmpty()) {
-      UUID clusterId = new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
+      UUID clusterId = TimestampedIds.createId(loop.getWallClockMillis(), loop.getRandom());
       LOG.info("Founding cluster {}", clusterId);
       storeFounding(new Founding(clusterId, shardCount, members));
     }

@@ -87,7 +87,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
       String principal,
       SequenceRules rules,
       boolean isProtocolV1,
-      boolean waitsForQuorum) {}
+      boolean waitsForShardQuorum) {}
 
   ProduceHandler(KafkaLoop loop, ProxyForwarder proxy) {
     this.loop = loop;
@@ -218,7 +218,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
             Peer.ANONYMOUS,
             rules,
             /* isProtocolV1= */ false,
-            /* waitsForQuorum= */ true),
+            /* waitsForShardQuorum= */ true),
         result ->
             callback.accept(
                 new OperationResult(
@@ -416,7 +416,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
             connection.getPrincipal(),
             rules,
             request.isProtocolV1Write(),
-            /* waitsForQuorum= */ id == null || request.isFromConnectSource());
+            /* waitsForShardQuorum= */ request.isFromConnectSource());
     loop.callGroupLoop(groupId, (owner, reply) -> appendBatch(owner, write, reply), callback);
   }
 
@@ -460,7 +460,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
           .getWriteHandler()
           .appendKafkaTransactionalBatch(
               groupId, id, timeoutMillis, write.principal(), batch, registrar, onWrite);
-    } else if (write.waitsForQuorum()
+    } else if (write.waitsForShardQuorum()
         || Leadership.checkLeader(broker.getPartition(groupId), Leadership.NO_EPOCH)
             != Errors.NONE) {
       // This broker may be the isolated one, and only this error makes a client look elsewhere.
@@ -471,18 +471,24 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
     }
   }
 
+  /**
+   * An outage is retriable, as in Kafka. An abort would succeed at once, so an application that
+   * limits its attempts, as Spring does by default, would exhaust them and skip its input.
+   */
   private static Result convertError(KafkaLoop owner, Write write, ErrorCode error) {
     int groupId = write.groupId();
     byte[] batch = write.batch();
     boolean isTransactional = RecordBatches.isTransactional(batch);
     return switch (error) {
-      case NOT_LEADER, NO_QUORUM ->
-          convertUnavailability(owner, groupId, write.waitsForQuorum(), error);
+      // Unlike NOT_ENOUGH_REPLICAS, this makes the client look for an isolated leader's successor.
+      case NOT_LEADER -> new Result(Errors.NOT_LEADER_OR_FOLLOWER, null);
+      case NO_QUORUM ->
+          new Result(Errors.NOT_LEADER_OR_FOLLOWER, "The leader cannot reach a quorum");
       case UNKNOWN_TOPIC -> new Result(Errors.UNKNOWN_TOPIC_OR_PARTITION, null);
       case OVERLOADED -> new Result(Errors.NOT_ENOUGH_REPLICAS, "The partition is overloaded");
       case DISK_FULL ->
           new Result(
-              write.waitsForQuorum() ? Errors.NOT_ENOUGH_REPLICAS : Errors.TRANSACTION_ABORTABLE,
+              Errors.NOT_ENOUGH_REPLICAS,
               "DISK_FULL: the partition or the state log has no majority with free disk space");
       case LIMIT_EXCEEDED -> convertExceededLimit(owner.getPartition(groupId), batch);
       case NOT_AUTHORIZED ->
@@ -536,20 +542,6 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
         Errors.POLICY_VIOLATION,
         "The transaction exceeds %d bytes in this partition, or the partition has too many producers"
             .formatted(Limits.MAX_TRANSACTION_BYTES));
-  }
-
-  /** A client retries through a failover, but a transaction does not wait for a lost majority. */
-  private static Result convertUnavailability(
-      KafkaLoop owner, int groupId, boolean waitsForQuorum, ErrorCode error) {
-    if (!waitsForQuorum
-        && owner.getMetadata().getPartition(groupId) != null
-        && !owner.getContext().cluster().hasQuorum(groupId)) {
-      return new Result(Errors.TRANSACTION_ABORTABLE, "The partition has no quorum");
-    }
-    // Unlike NOT_ENOUGH_REPLICAS, this makes the client look for a successor of an isolated leader.
-    return new Result(
-        Errors.NOT_LEADER_OR_FOLLOWER,
-        error == ErrorCode.NO_QUORUM ? "The leader cannot reach a quorum" : null);
   }
 
   private void copyResult(
