@@ -1,5 +1,6 @@
 package io.verdict.cli;
 
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,17 @@ final class PreviousRelease {
 
   PreviousRelease(Path logDirectory) {
     this.logDirectory = logDirectory;
+  }
+
+  /** Starts three controllers and three brokers, with further options of {@code cluster start}. */
+  TestCluster startCluster(String... options) throws IOException, InterruptedException {
+    Path directory = Files.createTempDirectory("verdict-test-");
+    int basePort = FreePorts.reserveRange(LocalCluster.Layout.getPortCount(3, 3));
+    String[] command = {
+      "cluster", "start", "--data-dir=" + directory, "--brokers=3", "--base-port=" + basePort
+    };
+    runCommand(ObjectArrays.concat(command, options, String.class));
+    return new TestCluster(directory, LocalCluster.readCluster(directory));
   }
 
   /** Runs {@code verdict}, and returns its output if it succeeds. */

@@ -41,11 +41,7 @@ class UpgradeIT {
   @BeforeEach
   void startPreviousRelease(@TempDir Path logDirectory) throws Exception {
     previous = new PreviousRelease(logDirectory);
-    Path directory = Files.createTempDirectory("verdict-test-");
-    int basePort = FreePorts.reserveRange(LocalCluster.Layout.getPortCount(3, 3));
-    previous.runCommand(
-        "cluster", "start", "--data-dir=" + directory, "--brokers=3", "--base-port=" + basePort);
-    cluster = new TestCluster(directory, LocalCluster.readCluster(directory));
+    cluster = previous.startCluster();
     load = new UpgradeLoad(cluster, previous);
     runClientCommand("topic", "create", "orders", "--partitions=1");
   }

@@ -3,7 +3,6 @@ package io.verdict.server.partition;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.trace.Tracer;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
@@ -457,7 +456,7 @@ public final class PartitionLeader {
           if (!isObsolete || pendingSequences.containsKey(producerId)) {
             return;
           }
-          if (isIdempotent && context.supportsVersion(Versions.V3)) {
+          if (isIdempotent) {
             expiredKeys.add(producerId);
           } else {
             droppedProducers.add(producer);

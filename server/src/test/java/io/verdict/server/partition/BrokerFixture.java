@@ -142,6 +142,17 @@ public final class BrokerFixture {
     restartAllNodes();
   }
 
+  /** Lets an open transaction keep its offsets, and block the readers until it ends. */
+  public void restartWithoutDeferrals() {
+    BrokerConfig config =
+        BrokerConfig.DEFAULT.withSettings(
+            BrokerConfig.NO_DEFERRAL,
+            BrokerConfig.DEFAULT.blockingTimeout(),
+            BrokerConfig.DEFAULT.minRelayBrokerCount());
+    nodes.forEach(node -> node.brokerConfig = config);
+    restartAllNodes();
+  }
+
   public void restartWithLimit(MemoryUse use, long limitBytes) {
     nodes.forEach(node -> node.memoryConfig = node.memoryConfig.withLimit(use, limitBytes));
     restartWithProductionStorage();

@@ -55,6 +55,9 @@ public final class BrokerProcess {
   /** Applies from the next start. */
   MemoryConfig memoryConfig = MemoryConfig.DEFAULT;
 
+  /** Applies from the next start. */
+  BrokerConfig brokerConfig = BrokerConfig.DEFAULT;
+
   private long incarnationId;
   private @Nullable Incarnation incarnation;
 
@@ -183,8 +186,7 @@ public final class BrokerProcess {
                     storage.getLogStore(0),
                     (connection, position) -> {},
                     RaftConfig.DEFAULT);
-            broker =
-                new BrokerNode(1, BrokerConfig.DEFAULT, memory, process).startBroker(context, host);
+            broker = new BrokerNode(1, brokerConfig, memory, process).startBroker(context, host);
           });
       process.listen(getAddress(nodeId), loopIndex -> dispatcher);
     }

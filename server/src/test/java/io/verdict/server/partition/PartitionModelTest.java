@@ -41,6 +41,7 @@ class PartitionModelTest {
   @MethodSource("listSeeds")
   void holdsExactlyTheCommittedTransactions(long seed) {
     BrokerFixture fixture = new BrokerFixture(seed, "orders", Map.of());
+    fixture.restartWithoutDeferrals();
     fixture.simulator.getNetwork().setDelay(Duration.ZERO, Duration.ofMillis(5));
     Random random = new Random(seed);
     List<ModelProducer> producers =

@@ -26,9 +26,7 @@ public final class ScriptedProducer {
   private long nextSequence;
   public String principal = Peer.ANONYMOUS;
   public int timeoutMillis = 60_000;
-
-  /** The transactions of a version 1 client are never deferred. */
-  public int wireVersion = Versions.V1;
+  public int wireVersion = Versions.LATEST;
 
   public ScriptedProducer(BrokerFixture fixture, long producerId, int epoch) {
     this.fixture = fixture;

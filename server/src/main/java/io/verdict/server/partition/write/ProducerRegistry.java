@@ -8,7 +8,6 @@ import io.verdict.protocol.message.CoordinatorMessage.CheckProducer;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.server.partition.BrokerConfig;
@@ -196,9 +195,7 @@ public final class ProducerRegistry {
   /** Returns whether a native producer asks for the final offsets of a deferred transaction. */
   public boolean canLocateWrites(ProducerEpoch key) {
     Producer producer = accessProducer(key);
-    return producer != null
-        && !producer.connections.isEmpty()
-        && producer.connections.get(0).getPeer().wireVersion() >= Versions.V2;
+    return producer != null && !producer.connections.isEmpty();
   }
 
   public void handleStatus(ProducerStatus status) {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.net.Peer;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.runtime.Disk;
 import io.verdict.server.kafka.common.Leadership;
@@ -489,6 +488,7 @@ class CompactionTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void onlyACommittedRecordSupersedesAnother(boolean commits) {
+    cluster.restartWithoutDeferrals();
     topic.appendRecords("a=0", "a=1", "b=1");
     cluster.shard.pushOutcome(topic.beginTransaction(producer, "b=").transactionId(), false);
     Write open = topic.beginTransaction(producer, "a=2");
@@ -504,7 +504,7 @@ class CompactionTest {
 
   @Test
   void deferredTransactionSupersedesTheRecordsThatPassedIt() {
-    producer.wireVersion = Versions.V2;
+
     topic.appendRecords("b=1", "b=2");
     Write slow = topic.beginTransaction(producer, "a=slow");
     topic.appendRecords("a=fast");

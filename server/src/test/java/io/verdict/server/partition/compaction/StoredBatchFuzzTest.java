@@ -7,7 +7,6 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.BrokerMessage.WriteResponse;
 import io.verdict.protocol.net.Peer;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.BrokerFixture;
 import io.verdict.server.partition.ScriptedProducer;
@@ -139,7 +138,7 @@ class StoredBatchFuzzTest {
             ? createMutatedBatch(random, RecordBatch.NO_PRODUCER_ID, /* isTransactional= */ false)
             : createMutatedBatch(random, producerId, /* isTransactional= */ true);
     ScriptedProducer producer = new ScriptedProducer(topic.cluster, producerId, 0);
-    producer.wireVersion = Versions.V2;
+
     Write request = producer.createWrite(0, 0, batch);
     Result result = sendWrite(topic, protocol, producer, request);
     return result.error() == ErrorCode.NONE

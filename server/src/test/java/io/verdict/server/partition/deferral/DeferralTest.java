@@ -11,7 +11,6 @@ import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.BrokerMessage.WriteLocation;
 import io.verdict.protocol.message.DecisionReadMessage.Finding;
 import io.verdict.protocol.message.Message;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.BrokerFixture;
@@ -368,16 +367,6 @@ class DeferralTest {
   }
 
   @Test
-  void transactionOfAVersion1ClientKeepsItsOffsets() {
-    slowProducer.wireVersion = Versions.V1;
-    slowProducer.writeValues("slow");
-    otherProducer.commitValues("fast");
-    fixture.runForMillis(1_000);
-
-    assertThat(fixture.getLeader().getLastStableOffset()).isZero();
-  }
-
-  @Test
   void eventLoopKeepsAtMostItsShareOfTheClustersDeferrals() {
     fixture.registerAbsentBrokers(/* totalCount= */ 128);
     int share = 16_384 / 128;
@@ -634,9 +623,7 @@ class DeferralTest {
   }
 
   private ScriptedProducer createProducer(long producerId) {
-    ScriptedProducer producer = new ScriptedProducer(fixture, producerId, 1);
-    producer.wireVersion = Versions.V2;
-    return producer;
+    return new ScriptedProducer(fixture, producerId, 1);
   }
 
   /** Returns the write of "slow", which has given up offset 0. "fast" is committed at offset 1. */
