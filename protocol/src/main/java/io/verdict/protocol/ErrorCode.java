@@ -17,10 +17,7 @@ public enum ErrorCode {
   UNKNOWN_TOPIC,
   TOPIC_EXISTS,
   NOT_ENOUGH_BROKERS,
-  /**
-   * The state log has no record of this producer id and epoch. In response to a request of wire
-   * version 1, whose sender may not know {@link #OUTCOME_LOST}, it also stands for that.
-   */
+  /** The state log has no record of this producer id and epoch. */
   UNKNOWN_PRODUCER,
   /** A later epoch of this producer exists, or this epoch was closed as idle. */
   PRODUCER_FENCED,

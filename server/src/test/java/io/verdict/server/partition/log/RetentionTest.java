@@ -91,6 +91,7 @@ class RetentionTest {
   @Test
   void deletesBySizeButNotPastOpenTransaction() {
     BrokerFixture fixture = new BrokerFixture(1, "orders", Map.of("retention.bytes", "20000"));
+    fixture.restartWithoutDeferrals();
     ScriptedProducer holder = new ScriptedProducer(fixture, 8, 0);
     Write held = holder.writeValues("held");
     List<String> committed = writeAlternatingOutcomes(fixture, 200);
