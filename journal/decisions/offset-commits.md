@@ -25,6 +25,8 @@ time windows, and acknowledged some commits without a write. A deliberate rewind
 - The wait counts from the arrival. Queued commits then wait together, and a heartbeat behind them waits for 500 ms at most. librdkafka's special heartbeat interval is deleted.
 - librdkafka also retries after a disconnection or a failover, which no refusal caused. `TransactionFloors` stores the member and the offset of the latest
   transaction in a tagged field, which release 0.3.0 ignores, and refuses that member's lower commits.
+- After a pause of the broker, the arrival time proves nothing about an admin client, which may stay connected after its timeout. The first version therefore refused
+  every librdkafka commit that conflicted then. On overloaded brokers, 2 of 44 ordinary commits of a member failed, so members are now exempt.
 
 ## What cannot be kept
 

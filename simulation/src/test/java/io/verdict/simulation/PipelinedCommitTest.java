@@ -186,6 +186,24 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     }
   }
 
+  /** Without a membership, the sender may be an admin client whose call has timed out. */
+  @ParameterizedTest
+  @CsvSource({"MEMBER, NONE, 2", "NON_MEMBER, POLICY_VIOLATION, 1"})
+  void onlyAMembersCommitAfterATransactionIsStoredAfterAPause(
+      Sender sender, Errors expectedError, long expectedOffset) {
+    Pipeline pipeline = new Pipeline(sender);
+    // A pause of every node causes no failover.
+    scenario.cluster.nodes.forEach(node -> node.getProcess().pause());
+    scenario.runFor(Duration.ofSeconds(1));
+    scenario.cluster.nodes.forEach(node -> node.getProcess().resume());
+    pipeline.runTransaction(1);
+
+    pipeline.sendCommit(2);
+
+    assertThat(awaitLastError()).isEqualTo(expectedError);
+    assertThat(fetchOffset(pipeline.client)).isEqualTo(expectedOffset);
+  }
+
   /** The transaction may also rewind the group. */
   @ParameterizedTest
   @CsvSource({"MEMBER, 2", "MEMBER, 9", "NON_MEMBER, 2", "NON_MEMBER, 9"})

@@ -73,7 +73,8 @@ final class OffsetCommit {
       // The caller repeats a refused commit, which proves that it still waits.
       barrierOrder = provenOrder;
       changeOrder = sendTime.getUndelayedOrder(Bound::monotonicNanos);
-    } else if (sendTime.hasArrivedAfterPause()) {
+    } else if (!isFromMember && sendTime.hasArrivedAfterPause()) {
+      // Unlike a consumer, an admin client may keep its connection after a timeout.
       barrierOrder = provenOrder;
       changeOrder = provenOrder;
     } else {
