@@ -1,4 +1,4 @@
-# The audit misses a partition that lost a whole transaction (open)
+# The audit misses a partition that lost a whole transaction
 
 - **Found by:** the audit's developer.
 - **Shows:** two brokers store an order and lose their disks, and `verdict recover` continues from the third. The key is committed and the topic is empty, but `verdict audit` exits with 0.
@@ -29,3 +29,4 @@ A fix needs each commit's partitions in the state log and its store, and an offs
 | Find gaps in a producer's write sequences | A survivor lacks a suffix of the log, so a gap needs a later write of the same epoch. Abandoned writes leave gaps too. |
 | Use the partitions in `RegisterTransaction` | Only stock transactions have it, it precedes a write that may never happen, and it has no offset. |
 | Exit with 4 for each partition that a recovery continued | This avoids the 0, but names no transaction and only repeats the list of `verdict recover`. It also follows a recovery that lost nothing, and lasts as long as the log entry, which can be forever. No message reports that entry, and the offset gap that clients see also follows a complete restore. |
+- **Since [offline recovery](../../decisions/offline-recovery.md):** a recovered partition has a `MarkRecovery` entry, and the audit lists it as not verified and exits with 4 (`RecoveryIT`). It still cannot name the transactions.

@@ -1,4 +1,4 @@
-# After `recover`, an aborted order can be delivered (open)
+# After `recover`, an aborted order can be delivered
 
 - **Found by:** reading, as the limit of [an earlier fix](recover-commits-uncommitted-tail.md).
 - **Showed:** in the simulator, a client got `ABORTED` while the partition was down. After `recover` it got `OUTCOME_LOST`, and the partition served the record.
@@ -9,3 +9,4 @@
 - **No change of the protocol separates them.** B and C would have to tell A or a broker before they answer. But a controller majority must resolve a handle while those are down, and any set of nodes that suffices for an answer can be the set that loses its disks.
 - **Not built:** if another partition of the transaction has its abort marker, `recover` could search the partitions before the shards decide. That covers only some cases, and makes every shard wait for every broker. `verdict audit` lists those cases afterwards.
 - **Test:** `UnprovenTailTest.recoveryDeliversNoAbortedRecord`, expected to fail.
+- **Since [offline recovery](../../decisions/offline-recovery.md):** fixed, at the price that the argument above predicts. Only a proven commit is delivered, and the plan lists the other records. `UnprovenTailTest` and `MarkedCommitTest` pass.

@@ -6,3 +6,4 @@
 - **Fix:** before it overrides a partition's membership, `recoverCluster` commits an empty `RecreatePartitions` and examines the cluster again.
 - **Cost:** no partition is recovered while the metadata log cannot commit, or while an answering node runs an older release.
 - **Test:** `LearnerRecoveryTest.keepsAMovedPartitionWhileTheMetadataLogHasNoQuorum`.
+- **Since [offline recovery](../../decisions/offline-recovery.md):** fixed. The plan reads every controller that is not excluded (`LearnerRecoveryTest.keepsAMovedPartitionWhileTheMetadataLogHasNoQuorum`).

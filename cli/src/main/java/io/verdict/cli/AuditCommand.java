@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
       "0:every replica agrees with the state log",
       "1:a disagreement, or an error",
       "2:invalid arguments",
-      "4:no disagreement, but a replica could not be read, or a topic may not be described"
+      "4:none was found, but a replica could not be read, a partition was recovered or has no leader, or a topic may not be described"
     })
 final class AuditCommand implements Callable<Integer> {
   private static final int MAX_THREAD_COUNT = 64;
@@ -70,6 +70,7 @@ final class AuditCommand implements Callable<Integer> {
         }
       }
       runAudits(audits);
+      report.addLeaderlessPartitions(replicas);
     }
     output.printReport(report, report::formatText);
     return report.getExitCode();

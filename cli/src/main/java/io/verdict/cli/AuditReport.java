@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import io.verdict.protocol.message.AuditMessage.State;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The counts of an audit, and its first {@link #MAX_LISTED_COUNT} findings. Thread-safe. */
 @JsonAutoDetect(fieldVisibility = Visibility.ANY)
@@ -15,9 +17,17 @@ final class AuditReport {
   private long markerCount;
   private long disagreementCount;
   private long unreadReplicaCount;
+  private long unverifiedPartitionCount;
   private int hiddenPartitionCount;
   private final List<Disagreement> disagreements = new ArrayList<>();
   private final List<UnreadReplica> unreadReplicas = new ArrayList<>();
+
+  private final List<UnverifiedPartition> unverifiedPartitions = new ArrayList<>();
+  private final transient Set<UnverifiedPartition> reportedPartitions = new HashSet<>();
+  private final transient Set<Integer> servedGroupIds = new HashSet<>();
+
+  /** A partition in which the audit cannot see every disagreement. */
+  record UnverifiedPartition(String topic, int partition, String reason) {}
 
   /** One replica of a partition. */
   record Replica(String topic, int partition, int groupId, int nodeId) {
@@ -58,6 +68,24 @@ final class AuditReport {
     }
   }
 
+  synchronized void addUnverifiedPartition(Replica replica, String reason) {
+    var partition = new UnverifiedPartition(replica.topic(), replica.partition(), reason);
+    if (reportedPartitions.add(partition) && unverifiedPartitionCount++ < MAX_LISTED_COUNT) {
+      unverifiedPartitions.add(partition);
+    }
+  }
+
+  synchronized void recordServingLeader(Replica replica) {
+    servedGroupIds.add(replica.groupId());
+  }
+
+  /** Only a leader has every committed entry, and can be said to lack a marker. */
+  synchronized void addLeaderlessPartitions(List<Replica> replicas) {
+    replicas.stream()
+        .filter(replica -> !servedGroupIds.contains(replica.groupId()))
+        .forEach(replica -> addUnverifiedPartition(replica, "no leader with a quorum was read"));
+  }
+
   synchronized void setHiddenPartitionCount(int count) {
     hiddenPartitionCount = count;
   }
@@ -66,7 +94,9 @@ final class AuditReport {
     if (disagreementCount > 0) {
       return ExitCode.ERROR;
     }
-    return unreadReplicaCount > 0 || hiddenPartitionCount > 0 ? ExitCode.UNKNOWN : ExitCode.SUCCESS;
+    return unreadReplicaCount > 0 || unverifiedPartitionCount > 0 || hiddenPartitionCount > 0
+        ? ExitCode.UNKNOWN
+        : ExitCode.SUCCESS;
   }
 
   synchronized String formatText() {
@@ -84,13 +114,23 @@ final class AuditReport {
     for (UnreadReplica unread : unreadReplicas) {
       text.append("%s was not read: %s\n".formatted(unread.replica(), unread.error()));
     }
+    for (UnverifiedPartition unverified : unverifiedPartitions) {
+      text.append(
+          "%s partition %d is not verified: %s\n"
+              .formatted(unverified.topic(), unverified.partition(), unverified.reason()));
+    }
     if (hiddenPartitionCount > 0) {
       text.append(
           "%d partitions were not read: their topics need describe, which you lack\n"
               .formatted(hiddenPartitionCount));
     }
     return text
-        + "Compared %d markers on %d replicas. Disagreements: %d. Unread replicas: %d."
-            .formatted(markerCount, replicaCount, disagreementCount, unreadReplicaCount);
+        + "Compared %d markers on %d replicas. Disagreements: %d. Unread replicas: %d. Unverified partitions: %d."
+            .formatted(
+                markerCount,
+                replicaCount,
+                disagreementCount,
+                unreadReplicaCount,
+                unverifiedPartitionCount);
   }
 }

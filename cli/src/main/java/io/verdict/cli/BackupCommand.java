@@ -1,7 +1,9 @@
 package io.verdict.cli;
 
+import com.google.common.collect.Iterables;
 import io.verdict.client.ClusterLoss;
-import io.verdict.server.identity.ClusterBackup;
+import io.verdict.server.recovery.backup.ClusterBackup;
+import io.verdict.server.recovery.plan.Findings.UndeliveredBatch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,6 +24,7 @@ final class BackupCommand {
       List<Integer> missingNodeIds,
       List<Integer> unstoppedNodeIds,
       List<Integer> mismatchedNodeIds,
+      List<UndeliveredBatch> undeliveredBatches,
       List<String> consequences) {}
 
   record VerificationReport(
@@ -123,7 +126,8 @@ final class BackupCommand {
       @Mixin OutputOptions output)
       throws IOException {
     ClusterBackup.Summary summary = option.getBackup().checkManifests();
-    option.getBackup().restoreNode(nodeId, dataDirectory);
+    List<UndeliveredBatch> undeliveredBatches =
+        option.getBackup().restoreNode(nodeId, dataDirectory);
     List<String> consequences =
         List.of(
             ClusterLoss.ACKNOWLEDGEMENT_NOTICE,
@@ -135,6 +139,7 @@ final class BackupCommand {
             summary.missingNodeIds(),
             summary.unstoppedNodeIds(),
             summary.mismatchedNodeIds(),
+            undeliveredBatches,
             consequences),
         () ->
             "Restored node %d as of %s. Restore every other node before you start it.%s\n%s"
@@ -142,7 +147,10 @@ final class BackupCommand {
                     nodeId,
                     summary.creationTime(),
                     describeDefects(summary),
-                    String.join("\n", consequences)));
+                    String.join(
+                        "\n",
+                        Iterables.concat(
+                            RecoveryReport.describeBatches(undeliveredBatches), consequences))));
   }
 
   private static String describeDefects(ClusterBackup.Summary summary) {

@@ -1,197 +1,240 @@
 package io.verdict.cli;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.verdict.client.ClusterLoss;
-import io.verdict.client.VerdictAdmin;
-import io.verdict.protocol.log.GroupIds;
-import io.verdict.server.health.RecoveryProcedure;
-import io.verdict.server.health.RecoveryProcedure.AffectedPartition;
-import io.verdict.server.health.RecoveryProcedure.Survivor;
+import com.google.common.io.Closer;
+import io.verdict.runtime.Disk;
+import io.verdict.runtime.FileDisk;
+import io.verdict.runtime.ReadOnlyDisk;
+import io.verdict.server.identity.DirectoryIdentity;
+import io.verdict.server.recovery.LocalRecovery;
+import io.verdict.server.recovery.WorkDirectory;
+import io.verdict.server.recovery.apply.PlanApplier;
+import io.verdict.server.recovery.plan.InspectedCluster;
+import io.verdict.server.recovery.plan.RecoveryPlan;
+import io.verdict.server.recovery.plan.RecoveryPlanner;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.time.Duration;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
+/** {@code verdict recover}. */
 @Command(
     name = "recover",
-    description =
-        "List the groups that have lost a majority of their disks, and restart them from the"
-            + " surviving replicas. First start each affected node with an empty data directory.")
+    description = {
+      "Continue the groups that have lost a majority of their disks, while every node is stopped.",
+      "With all data directories on this machine, pass each with --data-dir. Otherwise use inspect, plan and apply."
+    },
+    exitCodeListHeading = "Exit codes:%n",
+    exitCodeList = {
+      "0:the plan is applied, or no group needs one",
+      "1:a recovery is needed and --accept-data-loss is absent, or an error",
+      "2:invalid arguments"
+    })
 final class RecoverCommand implements Callable<Integer> {
+  private static final String DRY_RUN_TEXT = "Nothing changed; add --accept-data-loss to recover.";
+  private static final String START_TEXT =
+      "Start the nodes, each excluded one with an empty data directory.";
 
-  @Mixin ClientOptions client = new ClientOptions();
   @Mixin OutputOptions output = new OutputOptions();
+  @Mixin ExclusionOption exclusions = new ExclusionOption();
+  @Mixin AcceptanceOption acceptance = new AcceptanceOption();
 
-  @Option(names = "--accept-data-loss", description = "Recover. Without it, nothing changes.")
-  boolean acceptDataLoss;
+  @Option(
+      names = "--data-dir",
+      arity = "1..*",
+      paramLabel = "DIR",
+      description = "The data.dir of each surviving node.")
+  List<Path> dataDirectories = new ArrayList<>();
 
-  record Report(
-      boolean recovered,
-      List<Survivor> survivors,
-      List<AffectedPartition> lostPartitions,
-      List<AffectedPartition> movedPartitions,
-      List<AffectedPartition> unknownPartitions,
-      Map<String, Map<String, String>> suspendedSettings,
-      List<Integer> unreachableNodeIds,
-      List<String> consequences) {}
+  record InspectionReport(String summaryFile) {}
 
-  private static final class ThreadWaiter implements RecoveryProcedure.Waiter {
-    @Override
-    public void waitUntilDone(CompletableFuture<?> future) {
-      future.handle((result, failure) -> true).join();
-    }
+  record SearchReport(boolean needsSearch, List<Integer> nodeIds, int transactionCount) {}
 
-    @Override
-    public void waitFor(Duration duration) {
-      Uninterruptibles.sleepUninterruptibly(duration);
-    }
+  record CancellationReport(boolean cancelled) {}
+
+  static final class ExclusionOption {
+    @Option(
+        names = "--exclude-node",
+        split = ",",
+        paramLabel = "ID",
+        description =
+            "A node whose data is given up for good; repeatable. Every node must be inspected or excluded.")
+    Set<Integer> nodeIds = new TreeSet<>();
+  }
+
+  static final class AcceptanceOption {
+    @Option(
+        names = "--accept-data-loss",
+        description = "Apply the plan. Without it, nothing changes.")
+    boolean acceptsDataLoss;
+  }
+
+  static final class NodeOption {
+    @Option(
+        names = "--data-dir",
+        required = true,
+        paramLabel = "DIR",
+        description = "The stopped node's data.dir.")
+    Path directory;
+  }
+
+  static final class WorkOption {
+    @Option(
+        names = "--work-dir",
+        required = true,
+        paramLabel = "DIR",
+        description = "The directory of the summaries, the search request and the plan.")
+    Path directory;
   }
 
   @Override
   public Integer call() throws IOException {
-    try (VerdictAdmin admin = client.openAdmin()) {
-      RecoveryProcedure procedure = new RecoveryProcedure(admin, new ThreadWaiter());
-      RecoveryProcedure.Findings findings =
-          acceptDataLoss ? recoverCluster(procedure) : procedure.examineCluster();
-      Report report = createReport(acceptDataLoss && findings.needsRecovery(), findings);
-      output.printReport(report, () -> formatReport(report));
-      return !findings.needsRecovery() || report.recovered() ? ExitCode.SUCCESS : ExitCode.ERROR;
+    if (dataDirectories.isEmpty()) {
+      throw new IllegalArgumentException(
+          "Stop every node, and pass the data directories with --data-dir, or use the subcommands inspect, plan and apply");
     }
-  }
-
-  /** Reports the changed groups at a failure too, because a repetition no longer lists them. */
-  private RecoveryProcedure.Findings recoverCluster(RecoveryProcedure procedure)
-      throws IOException {
-    try {
-      return procedure.recoverCluster();
-    } catch (IOException | RuntimeException failure) {
-      RecoveryProcedure.Findings findings = procedure.getPartialFindings();
-      if (findings.needsRecovery()) {
-        PrintWriter errorOutput = output.command.commandLine().getErr();
-        errorOutput.println("The recovery of these groups started before the command failed:");
-        describeFindings(createReport(false, findings)).forEach(errorOutput::println);
+    try (Closer closer = Closer.create()) {
+      List<Disk> disks = new ArrayList<>();
+      for (Path directory : dataDirectories) {
+        FileDisk disk = openDataDirectory(directory);
+        closer.register(disk);
+        disks.add(disk);
       }
-      throw failure;
+      LocalRecovery recovery = new LocalRecovery(disks, exclusions.nodeIds);
+      RecoveryPlan plan = recovery.createPlan(System.currentTimeMillis(), new SecureRandom());
+      if (acceptance.acceptsDataLoss) {
+        recovery.applyPlan(plan);
+      }
+      return reportPlan(plan, acceptance, output, "Recovered. " + START_TEXT);
     }
   }
 
-  private static Report createReport(boolean recovered, RecoveryProcedure.Findings findings) {
-    return new Report(
-        recovered,
-        findings.survivors(),
-        findings.lostPartitions(),
-        findings.movedPartitions(),
-        findings.unknownPartitions(),
-        findings.suspendedSettings(),
-        findings.unreachableNodeIds(),
-        describeConsequences(findings));
-  }
-
-  private static List<String> describeConsequences(RecoveryProcedure.Findings findings) {
-    return Stream.concat(
-            findings.survivors().stream().map(Survivor::groupId),
-            findings.lostPartitions().stream().map(AffectedPartition::groupId))
-        .map(RecoverCommand::describeConsequence)
-        .distinct()
-        .toList();
-  }
-
-  private static String describeConsequence(int groupId) {
-    if (groupId == GroupIds.METADATA) {
-      return "Metadata log: the latest topics, settings, users and ACLs may be lost, so retention"
-          + " and compaction stop until you set them again with `verdict topic alter`."
-          + " Restart every broker and client afterwards. Then run `verdict recover` again,"
-          + " which lists the partitions that wait for a broker that no survivor knows.";
+  @Command(
+      name = "inspect",
+      description =
+          "Write one node's summary into the work directory. With a search-request there, it reads all retained records.")
+  void inspectNode(@Mixin NodeOption node, @Mixin WorkOption work, @Mixin OutputOptions options)
+      throws IOException {
+    try (FileDisk disk = openDataDirectory(node.directory);
+        FileDisk workDisk = FileDisk.open(work.directory)) {
+      Path file = work.directory.resolve(new WorkDirectory(workDisk).inspectNode(disk));
+      options.printReport(
+          new InspectionReport(file.toString()),
+          () ->
+              "Wrote %s. Collect every node's summary in one directory, and run `verdict recover plan`."
+                  .formatted(file));
     }
-    return GroupIds.isPartition(groupId)
-        ? "Partitions: the latest records may be lost, so a committed transaction may be"
-            + " incomplete. New records get far higher offsets. Below cluster version 3 they reuse"
-            + " the lost offsets instead, and consumers may skip them:"
-            + " see \"A lost quorum\" in docs/operations.md."
-        : "State log: the latest decisions, keys and epochs may be lost, so a handle may"
-            + " get the error OUTCOME_LOST. Restart every producer, and"
-            + " reconcile the last checkouts before the failure. "
-            + ClusterLoss.ACKNOWLEDGEMENT_NOTICE;
   }
 
-  private static List<String> describeFindings(Report report) {
-    List<String> lines = new ArrayList<>();
-    for (Survivor survivor : report.survivors()) {
-      lines.add(
-          "Group %d lost nodes %s; node %d has its log up to index %d%s."
-              .formatted(
-                  survivor.groupId(),
-                  survivor.lostNodeIds(),
-                  survivor.nodeId(),
-                  survivor.lastIndex(),
-                  describeLogState(survivor.logState())));
+  @Command(
+      name = "plan",
+      description = "Write and print the plan for the summaries in the work directory.",
+      exitCodeListHeading = "Exit codes:%n",
+      exitCodeList = {
+        "0:the plan is written, or no group needs one",
+        "1:the summaries allow no plan",
+        "4:a search-request is written; inspect the nodes again with it"
+      })
+  int writePlan(
+      @Mixin WorkOption work, @Mixin ExclusionOption excluded, @Mixin OutputOptions options)
+      throws IOException {
+    try (FileDisk workDisk = FileDisk.open(work.directory)) {
+      WorkDirectory files = new WorkDirectory(workDisk);
+      InspectedCluster cluster = files.readSummaries(excluded.nodeIds);
+      List<Integer> unsearchedIds = cluster.listUnsearchedNodeIds();
+      if (!unsearchedIds.isEmpty()) {
+        files.writeSearchRequest(cluster);
+        var report = new SearchReport(true, unsearchedIds, cluster.listUnsettledIds().size());
+        options.printReport(
+            report,
+            () ->
+                ("The outcomes of %d transactions depend on their markers. Copy %s into the work directory of nodes %s,"
+                        + " inspect them again, and repeat this command with their new summaries.")
+                    .formatted(
+                        report.transactionCount(),
+                        work.directory.resolve("search-request"),
+                        unsearchedIds));
+        return ExitCode.UNKNOWN;
+      }
+      RecoveryPlan plan =
+          RecoveryPlanner.createPlan(cluster, System.currentTimeMillis(), new SecureRandom());
+      if (plan.needsRecovery()) {
+        files.writePlan(plan);
+      }
+      RecoveryReport report = RecoveryReport.createReport(plan, false);
+      String nextStep =
+          "Copy %s into the work directory of every inspected node, and run `verdict recover apply` there."
+              .formatted(work.directory.resolve(RecoveryPlan.FILE.path()));
+      options.printReport(report, () -> report.formatText(nextStep));
+      return ExitCode.SUCCESS;
     }
-    addLines(
-        lines,
-        report.lostPartitions(),
-        "has no surviving replica. Its records are lost; it continues empty on brokers");
-    addLines(
-        lines,
-        report.movedPartitions(),
-        "was moved after the surviving metadata; it stays on brokers");
-    addLines(
-        lines,
-        report.unknownPartitions(),
-        "is the new name of a partition that the surviving metadata lacks; it stays on brokers");
-    report
-        .suspendedSettings()
-        .forEach(
-            (topic, settings) ->
-                lines.add("Topic %s no longer deletes by %s.".formatted(topic, settings)));
-    lines.addAll(report.consequences());
-    if (!report.unreachableNodeIds().isEmpty()) {
-      lines.add(
-          "Nodes " + report.unreachableNodeIds() + " did not answer, and do not count as lost.");
-    }
-    return lines;
   }
 
-  private static String formatReport(Report report) {
-    List<String> lines = new ArrayList<>(describeFindings(report));
-    if (report.survivors().isEmpty() && report.lostPartitions().isEmpty()) {
-      lines.add("No group has lost a majority of its disks.");
-    } else {
-      lines.add(
-          report.recovered()
-              ? "Recovered."
-              : "Nothing changed; add --accept-data-loss to recover.");
+  @Command(
+      name = "apply",
+      description =
+          "Store the plan in one node's data directory. It takes effect when the node starts.")
+  int applyPlan(
+      @Mixin NodeOption node,
+      @Mixin WorkOption work,
+      @Mixin AcceptanceOption accepted,
+      @Mixin OutputOptions options)
+      throws IOException {
+    RecoveryPlan plan = RecoveryPlan.FILE.readRequiredRecord(new ReadOnlyDisk(work.directory));
+    try (FileDisk disk = openDataDirectory(node.directory)) {
+      if (accepted.acceptsDataLoss) {
+        PlanApplier.applyPlan(disk, plan);
+      } else {
+        PlanApplier.checkApplicable(disk, plan);
+      }
     }
-    return String.join("\n", lines);
+    return reportPlan(
+        plan,
+        accepted,
+        options,
+        "Applied. Repeat this on each of nodes %s. %s"
+            .formatted(plan.findings().nodeIds(), START_TEXT));
   }
 
-  private static String describeLogState(RecoveryProcedure.LogState state) {
-    return switch (state) {
-      case COMPLETE -> "";
-      case INCOMPLETE -> ", but may lack compacted records, so keys of any age may be lost";
-      case SUPERSEDED ->
-          ", but lacks compacted records that another node has, so it moves its log to suspect-group-*";
-    };
+  @Command(
+      name = "cancel",
+      description = "Remove a plan that has not taken effect from one node's data directory.")
+  int cancelPlan(@Mixin NodeOption node, @Mixin OutputOptions options) throws IOException {
+    try (FileDisk disk = openDataDirectory(node.directory)) {
+      boolean isCancelled = PlanApplier.cancelPlan(disk);
+      options.printReport(
+          new CancellationReport(isCancelled),
+          () ->
+              isCancelled
+                  ? "Removed the plan."
+                  : "The directory has no plan, or its plan has already taken effect.");
+      return isCancelled ? ExitCode.SUCCESS : ExitCode.ERROR;
+    }
   }
 
-  private static void addLines(
-      List<String> lines, List<AffectedPartition> partitions, String predicate) {
-    for (AffectedPartition partition : partitions) {
-      lines.add(
-          "Partition %d of %s (group %d) %s %s."
-              .formatted(
-                  partition.partition(),
-                  partition.topic(),
-                  partition.groupId(),
-                  predicate,
-                  partition.nodeIds()));
+  private static int reportPlan(
+      RecoveryPlan plan, AcceptanceOption accepted, OutputOptions options, String appliedText) {
+    RecoveryReport report =
+        RecoveryReport.createReport(plan, plan.needsRecovery() && accepted.acceptsDataLoss);
+    options.printReport(
+        report, () -> report.formatText(report.applied() ? appliedText : DRY_RUN_TEXT));
+    return report.applied() || !plan.needsRecovery() ? ExitCode.SUCCESS : ExitCode.ERROR;
+  }
+
+  /** Its lock fails while the node runs, and keeps the node from starting meanwhile. */
+  private static FileDisk openDataDirectory(Path directory) throws IOException {
+    if (!Files.exists(directory.resolve(DirectoryIdentity.FILE.path()))) {
+      throw new IllegalArgumentException(
+          directory
+              + " is not a node's data directory. For a node without data, omit it and use --exclude-node");
     }
+    return FileDisk.open(directory);
   }
 }

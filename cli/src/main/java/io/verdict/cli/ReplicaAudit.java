@@ -66,8 +66,8 @@ final class ReplicaAudit {
         page = auditPage();
       }
       // A follower may lag for any time, so only a serving leader can be said to lack a marker.
-      if (page.isServing()) {
-        findMissingMarkers();
+      if (page.isServing() && findMissingMarkers()) {
+        report.recordServingLeader(replica);
       }
       report.countReplica();
     } catch (UnreadableReplicaException failure) {
@@ -82,6 +82,12 @@ final class ReplicaAudit {
       unmarkedWrites.clear();
     }
     nextIndex = page.nextIndex();
+    for (long index : page.recoveryIndexes()) {
+      report.addUnverifiedPartition(
+          replica,
+          "a recovery continued it at log index %d, so committed transactions may have lost all their records there"
+              .formatted(index));
+    }
     List<PartitionEvent> markers = new ArrayList<>();
     for (PartitionEvent event : page.events()) {
       if (event.state() == State.OPEN) {
@@ -108,8 +114,11 @@ final class ReplicaAudit {
     }
   }
 
-  /** Follows the log until each decided transaction has its marker, or the timeout elapses. */
-  private void findMissingMarkers() throws UnreadableReplicaException, InterruptedException {
+  /**
+   * Follows the log until each decided transaction has its marker, or the timeout elapses. Returns
+   * false if the replica stops leading first.
+   */
+  private boolean findMissingMarkers() throws UnreadableReplicaException, InterruptedException {
     List<Comparison> decided = findDifferences(unmarkedWrites.values());
     long deadlineNanos = System.nanoTime() + MARKER_TIMEOUT.toNanos();
     while (!decided.isEmpty()) {
@@ -117,16 +126,17 @@ final class ReplicaAudit {
       decided.removeIf(
           write -> !write.event().equals(unmarkedWrites.get(write.event().transactionId())));
       if (!page.isServing()) {
-        return;
+        return decided.isEmpty();
       }
       if (!decided.isEmpty() && nextIndex > page.appliedIndex()) {
         if (System.nanoTime() - deadlineNanos >= 0) {
           decided.forEach(this::reportDisagreement);
-          return;
+          return true;
         }
         Thread.sleep(POLL_INTERVAL.toMillis());
       }
     }
+    return true;
   }
 
   /** Returns the events whose state differs from their transaction's state in the state log. */

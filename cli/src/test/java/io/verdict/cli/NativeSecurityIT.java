@@ -134,17 +134,6 @@ class NativeSecurityIT {
   }
 
   @Test
-  void recoverySeesEveryPartitionWithAlterOnTheCluster() throws IOException {
-    Map<String, Object> operator = secure.createUser("recovery", "--operation alter --cluster");
-
-    try (VerdictAdmin admin = VerdictAdmin.open(operator)) {
-      int controllerId = admin.describeClusterAsync().join().controllers().get(0).nodeId();
-      assertThat(new ToolRequests(admin).getLoggedMetadata(controllerId).join().getTopic("orders"))
-          .isNotNull();
-    }
-  }
-
-  @Test
   void refusesAUserNameThatScramCannotTransmit() {
     assertThatThrownBy(() -> secure.createUser("zoë")).hasMessageContaining("only ASCII");
   }

@@ -2,7 +2,6 @@ package io.verdict.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.common.io.MoreFiles;
 import io.verdict.bench.Benchmark;
@@ -20,10 +19,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class OperationsIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -85,94 +80,9 @@ class OperationsIT {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void recoversLostMajoritiesOnlyOnExplicitRequest(boolean restartsSurvivor) throws Exception {
-    try (TestCluster cluster = TestCluster.startCluster(3, 3)) {
-      cluster.runClientCommand("topic", "create", "orders", "--partitions", "3");
-      assertThat(commitKey(cluster, "before").exitCode()).isZero();
-      waitUntilHealthy(cluster);
-      assertThat(cluster.runClientCommand("recover").output()).contains("No group has lost");
-
-      replaceDisks(cluster, List.of(1, 2, 4, 5));
-      if (restartsSurvivor) {
-        // A restarted survivor may know no broker until the metadata log has a leader again.
-        cluster.processes().getNode(3).killProcess();
-        cluster.processes().getNode(3).startProcess();
-      }
-      await()
-          .atMost(TIMEOUT)
-          .until(
-              () ->
-                  cluster
-                      .runClientCommand("recover")
-                      .output()
-                      .contains("Group 0 lost nodes [1, 2]"));
-      assertThat(cluster.runClientCommand("recover").output())
-          .contains("OUTCOME_LOST", "Nothing changed");
-      assertThat(cluster.runClientCommand("health").exitCode()).isEqualTo(ExitCode.ERROR);
-
-      CommandResult recovery = cluster.runClientCommand("recover", "--accept-data-loss");
-      assertThat(recovery.output())
-          .as(recovery.error())
-          .contains("Recovered.", "verdict loss acknowledge");
-      waitUntilHealthy(cluster);
-      assertThat(commitKey(cluster, "before").output()).contains("duplicate: true");
-      assertThat(cluster.runClientCommand("txn", "lookup", "--key", "after").output())
-          .contains("NOT_FOUND", "lost_intervals: [20");
-      assertThat(commitKey(cluster, "after").output()).contains("OUTCOME_LOST");
-      cluster.acknowledgeLoss();
-      assertThat(commitKey(cluster, "after").output()).contains("duplicate: false");
-      assertThat(
-              cluster
-                  .runClientCommand("consume", "orders", "--from-beginning", "--exit-at-end")
-                  .output())
-          .containsOnlyOnce("before")
-          .containsOnlyOnce("after");
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "audit-misses-lost-records: a decision does not list its partitions",
-      withExceptions = MultipleFailuresError.class)
-  void auditReportsACommitWhoseRecordsARecoveryLost() throws Exception {
-    try (TestCluster cluster = TestCluster.startCluster(1, 3)) {
-      cluster.runClientCommand("topic", "create", "orders", "--partitions", "1");
-      waitUntilHealthy(cluster);
-      cluster.processes().getNode(4).killProcess();
-      await().atMost(TIMEOUT).until(() -> commitKey(cluster, "lost").exitCode() == 0);
-      replaceDisks(cluster, List.of(2, 3));
-      cluster.processes().getNode(4).startProcess();
-      await()
-          .atMost(TIMEOUT)
-          .until(
-              () ->
-                  cluster
-                      .runClientCommand("recover", "--accept-data-loss")
-                      .output()
-                      .contains("Recovered."));
-      waitUntilHealthy(cluster);
-      assertThat(commitKey(cluster, "lost").output()).contains("duplicate: true");
-      CommandResult records =
-          cluster.runClientCommand("consume", "orders", "--from-beginning", "--exit-at-end");
-      assertThat(records.exitCode()).as(records.error()).isZero();
-      assertThat(records.output()).isEmpty();
-
-      CommandResult audit = cluster.runClientCommand("audit");
-
-      // Only this assertion throws the expected exception type, so a failed setup fails the test.
-      assertAll(() -> assertThat(audit.exitCode()).as(audit.output()).isEqualTo(ExitCode.ERROR));
-    }
-  }
-
   private static void waitUntilHealthy(TestCluster cluster) throws IOException {
     CommandResult health = cluster.runClientCommand("health", "--wait", "120");
     assertThat(health.exitCode()).as("%s%s", health, readLogs(cluster)).isZero();
-  }
-
-  private static CommandResult commitKey(TestCluster cluster, String key) {
-    return cluster.runClientCommand("txn", "commit", "--key", key, "--record", "orders:k:" + key);
   }
 
   private static void replaceDisks(TestCluster cluster, List<Integer> nodeIds) throws IOException {

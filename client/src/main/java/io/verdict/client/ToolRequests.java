@@ -14,11 +14,8 @@ import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The requests of Verdict's own tools, such as {@code verdict audit}, {@code health} and {@code
@@ -61,35 +58,6 @@ public record ToolRequests(VerdictAdmin admin) {
   /** Returns the ACLs and SCRAM users, which {@link VerdictAdmin#performOperation} changes. */
   public AccessDescription describeAccess() {
     return admin.awaitCall(() -> admin.startCall(AdminCalls::describeAccess));
-  }
-
-  /**
-   * One step of {@code verdict recover}: returns the groups of one node that have lost a majority
-   * of their disks. With {@code apply} they continue without them, which may lose committed data.
-   *
-   * @param directoryIds the directory id in the status of each running node
-   * @param generationsByGroupId the groups to examine, as in {@link
-   *     NodeMessage.RecoverListedGroups}; null for a node of an older release, which examines all
-   */
-  public CompletableFuture<List<NodeMessage.GroupWithoutMajority>> recoverGroups(
-      int nodeId,
-      Map<Integer, Long> directoryIds,
-      @Nullable Map<Integer, Map<Integer, Long>> generationsByGroupId,
-      boolean apply) {
-    Map<Integer, Long> copy = new TreeMap<>(directoryIds);
-    Map<Integer, Map<Integer, Long>> groups =
-        generationsByGroupId == null ? null : new TreeMap<>(generationsByGroupId);
-    return admin.startCall((calls, call) -> calls.recoverGroups(call, nodeId, copy, groups, apply));
-  }
-
-  /** Lists one node's replicas. The result is empty for a node of an older release. */
-  public CompletableFuture<Optional<NodeMessage.ReplicaList>> listReplicas(int nodeId) {
-    return admin.startCall((calls, call) -> calls.listReplicas(call, nodeId));
-  }
-
-  /** Returns the metadata that a recovery from one controller's log would keep. */
-  public CompletableFuture<ClusterMetadata> getLoggedMetadata(int controllerId) {
-    return admin.startCall((calls, call) -> calls.getLoggedMetadata(call, controllerId));
   }
 
   /** Returns this client's metadata, which is outdated if the metadata log has no quorum. */

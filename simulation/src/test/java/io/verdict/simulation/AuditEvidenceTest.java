@@ -14,6 +14,7 @@ import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.format.StateLogEntry;
 import io.verdict.server.coordinator.format.StateRecord;
 import io.verdict.server.raft.Replica;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +28,7 @@ class AuditEvidenceTest {
       TransactionId transactionId, List<StateRecord> stateRecords, List<PartitionEvent> events) {}
 
   @Test
-  void commitWithLostRecordsLeavesTheSameEvidenceAsOneWithoutRecords() {
+  void commitWithLostRecordsLeavesTheSameEvidenceAsOneWithoutRecords() throws IOException {
     Evidence afterLoss = commitAndRecover(/* recordCount= */ 1);
 
     assertThat(afterLoss.stateRecords())
@@ -36,7 +37,7 @@ class AuditEvidenceTest {
   }
 
   /** Commits while one broker is down, and continues the partition from that broker's replica. */
-  private static Evidence commitAndRecover(int recordCount) {
+  private static Evidence commitAndRecover(int recordCount) throws IOException {
     Scenario scenario = Scenario.startCluster(3, 3, 1);
     SimulatedCluster cluster = scenario.cluster;
     OutcomeClients clients = new OutcomeClients(scenario);
@@ -63,7 +64,7 @@ class AuditEvidenceTest {
       broker.killProcess();
       broker.eraseDisk();
     }
-    clients.recoverGroups();
+    new SimulatedRecovery(scenario).recoverCluster();
     scenario.waitUntilReplicated();
     MarkerPage page =
         (MarkerPage)

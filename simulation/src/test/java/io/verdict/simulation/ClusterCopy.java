@@ -1,7 +1,7 @@
 package io.verdict.simulation;
 
 import io.verdict.server.identity.RestoreMarker;
-import io.verdict.server.identity.RestorePlan;
+import io.verdict.server.recovery.backup.RestorePlan;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;

@@ -7,12 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.verdict.client.Committed;
 import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.metadata.AdminOperation.CreateTopic;
-import io.verdict.server.health.RecoveryProcedure;
-import io.verdict.server.health.RecoveryProcedure.Findings;
-import io.verdict.server.health.RecoveryProcedure.LogState;
-import io.verdict.server.health.RecoveryProcedure.Survivor;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.read.ReadResult;
+import io.verdict.server.recovery.plan.Findings;
+import io.verdict.server.recovery.plan.Findings.RecoveredGroup;
+import io.verdict.server.recovery.plan.RecoveryPlan;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.time.Duration;
@@ -61,9 +60,7 @@ class CompactedRecoveryTest {
     Findings findings = recoverWithout(hosts.subList(0, 3));
 
     assertThat(readKeys()).contains("key0", "key1", "key2", "key3");
-    assertThat(findings.survivors())
-        .filteredOn(survivor -> survivor.logState() == LogState.SUPERSEDED)
-        .extracting(Survivor::nodeId)
+    assertThat(findRecoveredGroup(findings).archivedNodeIds())
         .contains(incomplete.getNodeId())
         .doesNotContain(complete.getNodeId());
     assertThat(incomplete.disk.listDirectory(""))
@@ -80,10 +77,7 @@ class CompactedRecoveryTest {
     commitRecord("new", "value");
 
     assertThat(readKeys()).contains("key0", "new");
-    assertThat(findings.survivors())
-        .filteredOn(survivor -> survivor.logState() == LogState.INCOMPLETE)
-        .extracting(Survivor::groupId)
-        .containsExactly(groupId);
+    assertThat(findRecoveredGroup(findings).incomplete()).isTrue();
   }
 
   @ParameterizedTest
@@ -160,7 +154,7 @@ class CompactedRecoveryTest {
   }
 
   @Test
-  void waitsForAnUnreachableSurvivorBesideAFullOne() throws IOException {
+  void needsAnAbsentSurvivorBesideAFullOne() throws IOException {
     List<SimulatedNode> hosts = createTopic(5, 0);
     fillDisk(hosts.get(4));
     commitRecord("latest", "value");
@@ -171,10 +165,10 @@ class CompactedRecoveryTest {
     lostNodes.forEach(SimulatedNode::startProcess);
     scenario.runFor(Duration.ofMinutes(2));
 
-    var procedure = new RecoveryProcedure(clients.admin, new SimulatedWaiter(scenario));
-    assertThatThrownBy(procedure::recoverCluster)
-        .hasMessageContaining("Start every surviving node");
-    recoverWithout(List.of());
+    assertThatThrownBy(() -> new SimulatedRecovery(scenario).createPlan(List.of(hosts.get(3))))
+        .hasMessageContaining("Nodes [%d] were not inspected", hosts.get(3).getNodeId());
+    runRecoveryWithout(List.of());
+    scenario.runFor(Duration.ofSeconds(30));
 
     assertThat(readKeys()).contains("key0", "latest");
   }
@@ -288,13 +282,12 @@ class CompactedRecoveryTest {
 
   @Test
   void listsAFullFollowerAsComplete() throws IOException {
-    assertThat(recoverFromFullFollower(3, /* restarts= */ false))
-        .containsExactly(LogState.COMPLETE);
+    assertThat(recoverFromFullFollower(3, /* restarts= */ false).incomplete()).isFalse();
   }
 
   @Test
   void listsARestartedFullFollowerAsComplete() throws IOException {
-    assertThat(recoverFromFullFollower(3, /* restarts= */ true)).containsExactly(LogState.COMPLETE);
+    assertThat(recoverFromFullFollower(3, /* restarts= */ true).incomplete()).isFalse();
   }
 
   @Test
@@ -345,11 +338,10 @@ class CompactedRecoveryTest {
   }
 
   /**
-   * Returns the log states that a recovery lists for a full follower that has freed its leader's
-   * deleted chunks. With a {@code replicationFactor} of 5, a replica without the key "latest"
-   * survives too.
+   * Returns what a recovery lists for a full follower that has freed its leader's deleted chunks.
+   * With a {@code replicationFactor} of 5, a replica without the key "latest" survives too.
    */
-  private List<LogState> recoverFromFullFollower(int replicationFactor, boolean restarts)
+  private RecoveredGroup recoverFromFullFollower(int replicationFactor, boolean restarts)
       throws IOException {
     List<SimulatedNode> hosts = createTopic(replicationFactor, 1);
     List<SimulatedNode> majority = hosts.subList(0, replicationFactor / 2 + 1);
@@ -370,11 +362,16 @@ class CompactedRecoveryTest {
     if (restarts) {
       follower.killProcess();
     }
-    return recoverWithout(majority).survivors().stream()
-        .filter(
-            survivor -> survivor.groupId() == groupId && survivor.nodeId() == follower.getNodeId())
-        .map(Survivor::logState)
-        .toList();
+    RecoveredGroup group = findRecoveredGroup(recoverWithout(majority));
+    assertThat(group.nodeId()).isEqualTo(follower.getNodeId());
+    return group;
+  }
+
+  private RecoveredGroup findRecoveredGroup(Findings findings) {
+    return findings.recoveredGroups().stream()
+        .filter(group -> group.groupId() == groupId)
+        .findFirst()
+        .orElseThrow();
   }
 
   private void fillDisk(SimulatedNode node) {
@@ -485,7 +482,10 @@ class CompactedRecoveryTest {
     scenario.cluster.startNodes();
     // Every replica is appointed once, and tries to adopt the best log.
     scenario.runFor(Duration.ofMinutes(2));
-    return new RecoveryProcedure(clients.admin, new SimulatedWaiter(scenario)).recoverCluster();
+    RecoveryPlan plan = new SimulatedRecovery(scenario).applyPlan(List.of());
+    scenario.cluster.startNodes();
+    scenario.waitUntil(Duration.ofMinutes(1), () -> scenario.cluster.findLeader(groupId) != null);
+    return plan.findings();
   }
 
   private void commitRecord(String key, String value) {

@@ -10,7 +10,6 @@ import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.transaction.KeyState;
-import io.verdict.server.health.RecoveryProcedure;
 import io.verdict.testkit.simulator.SimulatedProcess;
 import java.io.IOException;
 import java.time.Duration;
@@ -130,7 +129,8 @@ class ConflictingHistoryTest {
 
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "false, true"})
-  void restoredNodesDoNotContactTheBrokersOfTheBackup(boolean hasEmptyNodes, boolean recovers) {
+  void restoredNodesDoNotContactTheBrokersOfTheBackup(boolean hasEmptyNodes, boolean recovers)
+      throws IOException {
     SimulatedNode originalBroker = cluster.brokers.get(3);
     backup.replaceDisks(cluster.nodes);
     List<Message> messages = new ArrayList<>();
@@ -149,11 +149,7 @@ class ConflictingHistoryTest {
     startNodes(listOtherNodes(originalBroker));
     if (recovers) {
       cluster.controllers.subList(0, 2).forEach(SimulatedNode::eraseDisk);
-      scenario.simulation.monitor.resetHistory();
-      startNodes(listOtherNodes(originalBroker));
-      RecoveryProcedure procedure =
-          new RecoveryProcedure(new OutcomeClients(scenario).admin, new SimulatedWaiter(scenario));
-      assertThatCode(procedure::recoverCluster).hasMessageContaining("waits for brokers");
+      new SimulatedRecovery(scenario).recoverCluster(List.of(originalBroker));
     }
 
     assertThat(messages).noneMatch(Message.NodeOnly.class::isInstance);
@@ -161,7 +157,7 @@ class ConflictingHistoryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void directoriesThatARecoveryReplacedFormNoMajority(boolean wasRestored) {
+  void directoriesThatARecoveryReplacedFormNoMajority(boolean wasRestored) throws IOException {
     if (wasRestored) {
       backup.replaceDisks(cluster.nodes);
       startNodes(cluster.nodes);
@@ -170,11 +166,11 @@ class ConflictingHistoryTest {
     List<SimulatedNode> replacedNodes = cluster.controllers.subList(0, 2);
     List<Long> replacedIds = listDirectoryIds().subList(0, 2);
     replacedNodes.forEach(SimulatedNode::eraseDisk);
-    clients.recoverGroups();
+    new SimulatedRecovery(scenario).recoverCluster();
 
     cluster.nodes.forEach(SimulatedNode::losePower);
     volumes.replaceDisks(replacedNodes);
-    replacedNodes.forEach(node -> node.expectHalt("old copy"));
+    replacedNodes.forEach(node -> node.expectHalt("a recovery replaced"));
     startNodes(listOtherNodes(cluster.controllers.get(2)));
 
     assertThat(replacedNodes)

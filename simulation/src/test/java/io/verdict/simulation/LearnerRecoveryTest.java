@@ -12,10 +12,10 @@ import io.verdict.protocol.message.RaftMessage.FetchedEntries;
 import io.verdict.protocol.metadata.AdminOperation.CreateTopic;
 import io.verdict.protocol.metadata.AdminOperation.ReassignPartition;
 import io.verdict.protocol.metadata.ClusterDescription.Controller;
-import io.verdict.server.health.RecoveryProcedure;
 import io.verdict.server.node.NodeConfig;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.read.ReadResult;
+import io.verdict.server.wal.OfflineLogReader;
 import io.verdict.testkit.simulator.SimulatedNetwork.Interceptor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,9 +26,6 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code verdict recover} while a group moves, or a learner copies it. */
 class LearnerRecoveryTest {
@@ -43,7 +40,7 @@ class LearnerRecoveryTest {
   private int keyCount;
 
   @Test
-  void waitsForAnUnreachableVoterThatALearnerWouldOutvote() throws IOException {
+  void needsAnAbsentVoterThatALearnerWouldOutvote() throws IOException {
     List<SimulatedNode> hosts = createTopic(5, "delete");
     SimulatedNode laggingVoter = hosts.get(3);
     SimulatedNode completeVoter = hosts.get(4);
@@ -52,44 +49,26 @@ class LearnerRecoveryTest {
     replaceDisks(hosts.subList(0, 3));
 
     scenario.runFor(Duration.ofSeconds(20));
-    assertThatThrownBy(this::recoverCluster).hasMessageContaining("Start every surviving node");
-    laggingVoter.startProcess();
-    scenario.runFor(Duration.ofMinutes(2));
-    assertThat(scenario.cluster.findLeader(groupId)).isNull();
-    completeVoter.startProcess();
+    assertPlanNeeds(List.of(completeVoter));
+
     completeRecovery();
 
     assertThat(countRecords()).isEqualTo(RECORD_COUNT);
   }
 
   @Test
-  void waitsForAnUnreachableLearner() throws IOException {
+  void needsAnAbsentLearner() throws IOException {
     SimulatedNode learner = loseMajorityWhileLearnerIsDown();
 
-    assertThatThrownBy(this::recoverCluster)
-        .hasMessageContaining("Groups [%d] wait for nodes [%d]", groupId, learner.getNodeId());
-    learner.startProcess();
+    assertPlanNeeds(List.of(learner));
+
     completeRecovery();
 
     assertThat(countRecords()).isEqualTo(1);
   }
 
   @Test
-  void reportsTheGroupsThatAFailedRunRecovered() {
-    SimulatedNode learner = loseMajorityWhileLearnerIsDown();
-    replaceDisks(scenario.cluster.controllers.subList(0, 2));
-    scenario.runFor(Duration.ofSeconds(20));
-    var procedure = new RecoveryProcedure(clients.admin, new SimulatedWaiter(scenario));
-
-    assertThatThrownBy(procedure::recoverCluster).hasMessageContaining("[%d]", learner.getNodeId());
-
-    assertThat(procedure.getPartialFindings().survivors())
-        .extracting(RecoveryProcedure.Survivor::groupId)
-        .containsExactlyInAnyOrder(GroupIds.METADATA, GroupIds.getShardGroupId(0));
-  }
-
-  @Test
-  void waitsForUnreachableVotersThatTheSurvivorDoesNotKnow() {
+  void needsAbsentVotersThatTheSurvivorDoesNotKnow() throws IOException {
     List<SimulatedNode> hosts = createTopic(3, "delete");
     SimulatedNode outdatedVoter = hosts.get(2);
     List<SimulatedNode> newVoters =
@@ -110,9 +89,11 @@ class LearnerRecoveryTest {
     outdatedVoter.startProcess();
     scenario.runFor(Duration.ofSeconds(20));
 
-    assertThatThrownBy(this::recoverCluster)
-        .hasMessageContaining("wait for nodes [%d, %d]", targetIds[0], targetIds[1]);
-    newVoters.forEach(SimulatedNode::startProcess);
+    assertPlanNeeds(newVoters);
+
+    assertThat(new SimulatedRecovery(scenario).createPlan().findings().recoveredGroups())
+        .noneMatch(group -> group.groupId() == groupId);
+    scenario.cluster.startNodes();
     scenario.runFor(Duration.ofSeconds(30));
 
     assertThat(countRecords()).isEqualTo(RECORD_COUNT);
@@ -130,13 +111,12 @@ class LearnerRecoveryTest {
   }
 
   @Test
-  void waitsForAnUnreachableLearnerIfTheMetadataLogIsLostToo() throws IOException {
+  void needsAnAbsentLearnerIfTheMetadataLogIsLostToo() throws IOException {
     SimulatedNode learner = loseMajorityWhileLearnerIsDown();
     replaceDisks(scenario.cluster.controllers.subList(0, 2));
     scenario.runFor(Duration.ofSeconds(20));
-    assertThatThrownBy(this::recoverCluster).hasMessageContaining("[%d]", learner.getNodeId());
+    assertPlanNeeds(List.of(learner));
 
-    learner.startProcess();
     completeRecovery();
 
     assertThat(countRecords()).isEqualTo(1);
@@ -179,10 +159,7 @@ class LearnerRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "repeated-recover-restarts-compacted-copy: a partial copy counts as superseded",
-      withExceptions = AssertionError.class)
-  void repeatedRecoveryKeepsThePartialCopyOfAFullSurvivor() {
+  void repeatedRecoveryKeepsThePartialCopyOfAFullSurvivor() throws IOException {
     List<SimulatedNode> hosts = createTopic(3, "compact");
     commitRecords(RECORD_COUNT);
     long lastWriteIndex = getLeaderLastIndex();
@@ -192,7 +169,7 @@ class LearnerRecoveryTest {
     scenario.runFor(Duration.ofSeconds(5));
     List<SimulatedNode> lostNodes = hosts.subList(0, 2);
     replaceDisks(lostNodes);
-    // The copy takes longer than the command's timeout.
+    // The copy is incomplete when the operator repeats the recovery.
     scenario.simulation.setInterceptor(
         (source, target, message) ->
             message instanceof FetchedEntries fetched
@@ -203,15 +180,19 @@ class LearnerRecoveryTest {
     scenario.runFor(Duration.ofSeconds(20));
 
     for (int runCount = 0; runCount < 2; runCount++) {
-      assertThatThrownBy(this::recoverCluster).hasMessageContaining("no leader");
+      recoverCluster();
+      scenario.runFor(Duration.ofSeconds(30));
     }
+    assertThat(lostNodes).anyMatch(node -> getLastIndex(node) > 0);
 
     assertThat(lostNodes).flatMap(this::listArchives).isEmpty();
+    scenario.simulation.setInterceptor((source, target, message) -> 0);
+    scenario.runFor(Duration.ofMinutes(1));
+    assertThat(countRecords()).isEqualTo(RECORD_COUNT);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void waitsForADestinationThatTheSurvivingMetadataLacks(int failedRunCount) throws IOException {
+  @Test
+  void needsADestinationThatTheSurvivingMetadataLacks() throws IOException {
     List<SimulatedNode> hosts = createTopic(3, "delete");
     // After a checkpoint, the surviving controller knows the brokers at its restart.
     scenario.runFor(Duration.ofSeconds(40));
@@ -229,18 +210,15 @@ class LearnerRecoveryTest {
     hosts.get(2).startProcess();
     scenario.runFor(Duration.ofSeconds(20));
 
-    for (int runCount = 0; runCount < failedRunCount; runCount++) {
-      assertThatThrownBy(this::recoverCluster)
-          .hasMessageContaining("waits for brokers [%d]", destination.getNodeId());
-    }
-    destination.startProcess();
+    assertPlanNeeds(List.of(destination));
+
     completeRecovery();
 
     assertThat(countRecords()).isEqualTo(RECORD_COUNT);
   }
 
   @Test
-  void keepsAMovedPartitionWhileTheMetadataLogHasNoQuorum() {
+  void keepsAMovedPartitionWhileTheMetadataLogHasNoQuorum() throws IOException {
     List<SimulatedNode> hosts = createTopic(3, "delete");
     List<SimulatedNode> controllers = scenario.cluster.controllers;
     // After a checkpoint, the outdated controller knows the brokers at its restart.
@@ -261,18 +239,17 @@ class LearnerRecoveryTest {
     outdatedNodes.forEach(SimulatedNode::startProcess);
     scenario.runFor(Duration.ofSeconds(20));
 
-    assertThatThrownBy(this::recoverCluster);
-    controllers.get(1).startProcess();
-    scenario.runFor(Duration.ofSeconds(30));
+    assertPlanNeeds(List.of(controllers.get(1), destination));
 
-    assertThat(scenario.cluster.findLeader(groupId)).as("leader without a majority").isNull();
-    destination.startProcess();
+    assertThat(new SimulatedRecovery(scenario).createPlan().findings().recoveredGroups())
+        .noneMatch(group -> group.groupId() == groupId || group.groupId() == GroupIds.METADATA);
+    scenario.cluster.startNodes();
     scenario.runFor(Duration.ofSeconds(30));
     assertThat(countRecords()).isEqualTo(RECORD_COUNT);
   }
 
   @Test
-  void waitsForAddedControllersThatTheSurvivorDoesNotKnow() {
+  void needsAddedControllersThatTheSurvivorDoesNotKnow() throws IOException {
     scenario = Scenario.startCluster(5, 3, 1);
     List<SimulatedNode> controllers = scenario.cluster.controllers;
     List<SimulatedNode> addedNodes = controllers.subList(3, 5);
@@ -293,8 +270,10 @@ class LearnerRecoveryTest {
     restartController(survivor, addresses);
     scenario.runFor(Duration.ofSeconds(20));
 
-    assertThatThrownBy(this::recoverCluster).hasMessageContaining("wait for nodes [3, 4]");
-    addedNodes.forEach(SimulatedNode::startProcess);
+    assertPlanNeeds(addedNodes);
+
+    assertThat(new SimulatedRecovery(scenario).createPlan().needsRecovery()).isFalse();
+    scenario.cluster.startNodes();
     scenario.runFor(Duration.ofSeconds(30));
     scenario.waitUntilReplicated();
 
@@ -302,10 +281,7 @@ class LearnerRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "recover-substituted-learner-halts: only the directories of voters are retired",
-      withExceptions = AssertionError.class)
-  void archivesTheOriginalDirectoryOfASubstitutedLearner() throws IOException {
+  void refusesTheOriginalDirectoryOfASubstitutedLearner() throws IOException {
     SimulatedNode learner = loseMajorityWhileLearnerIsDown();
     SimulatedNode.Backup originalDisk = learner.createBackup();
     replaceDisks(List.of(learner));
@@ -313,19 +289,20 @@ class LearnerRecoveryTest {
     commitRecords(1);
 
     learner.restoreBackup(originalDisk);
-    scenario.simulation.monitor.excludeNode(learner);
-    learner.expectHalt("Conflict with a committed entry");
+    learner.expectHalt("a recovery replaced");
     learner.startProcess();
     scenario.runFor(Duration.ofSeconds(30));
 
-    assertThat(learner.isAlive()).as("the learner's process is alive").isTrue();
-    assertThat(learner.disk.listDirectory("")).anyMatch(name -> name.startsWith("suspect-"));
+    assertThat(learner.isAlive()).isFalse();
+    assertThat(OfflineLogReader.open(learner.disk).getWalPosition())
+        .isEqualTo(OfflineLogReader.open(originalDisk.disk()).getWalPosition());
+    assertThat(countRecords()).isEqualTo(1);
+    replaceDisks(List.of(learner));
+    scenario.runFor(Duration.ofSeconds(20));
+    scenario.waitUntilReplicated();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "recover-misses-majority-of-moved-partition: a deleted replica counts as a voter",
-      withExceptions = AssertionError.class)
   void continuesFromASurvivorThatMissedACompletedMove() throws IOException {
     List<SimulatedNode> hosts = createTopic(3, "delete");
     SimulatedNode source = hosts.get(0);
@@ -448,7 +425,14 @@ class LearnerRecoveryTest {
   }
 
   private void recoverCluster() throws IOException {
-    new RecoveryProcedure(clients.admin, new SimulatedWaiter(scenario)).recoverCluster();
+    new SimulatedRecovery(scenario).recoverCluster();
+  }
+
+  private void assertPlanNeeds(List<SimulatedNode> absentNodes) {
+    assertThatThrownBy(() -> new SimulatedRecovery(scenario).createPlan(absentNodes))
+        .hasMessageContaining(
+            "Nodes %s were not inspected",
+            absentNodes.stream().map(SimulatedNode::getNodeId).sorted().toList());
   }
 
   private List<SimulatedNode> createTopic(int replicationFactor, String cleanupPolicy) {

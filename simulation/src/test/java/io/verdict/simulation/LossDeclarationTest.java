@@ -106,6 +106,19 @@ class LossDeclarationTest {
         .isInstanceOf(Aborted.class);
   }
 
+  /** Each restore draws another gap in log time, so several restores cover both orders of gaps. */
+  @Test
+  void producerThatWasIdleThroughRepeatedRestoresCommitsItsNextTransaction() throws IOException {
+    var producer = clients.openProducer(null);
+    ClusterCopy backup = ClusterCopy.createBackup(scenario, clients.getNow());
+    for (int restoreCount = 0; restoreCount < 6; restoreCount++) {
+      restoreNodes(backup);
+
+      assertThat(clients.waitFor(producer.commitTransactionAsync(producer.beginTransaction())))
+          .isInstanceOf(Committed.class);
+    }
+  }
+
   @Test
   @ExpectedToFail("idle-producer-reports-new-key-as-lost: a transactional id keeps its lost epoch")
   void transactionalIdThatWasIdleThroughARestoreGetsAFinalOutcome() throws IOException {

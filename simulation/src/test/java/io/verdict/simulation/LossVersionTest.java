@@ -23,7 +23,7 @@ class LossVersionTest {
   private static final ClusterPlan PLAN = ClusterPlan.createDefault(3, 3, 1);
 
   @Test
-  void survivorThatKnowsNoClusterVersionDeclaresTheLoss() {
+  void survivorThatKnowsNoClusterVersionDeclaresTheLoss() throws IOException {
     Scenario scenario = new Scenario(PLAN);
     scenario.simulation.setInterceptor(
         (source, target, message) ->
@@ -42,7 +42,7 @@ class LossVersionTest {
                 : 0);
 
     OutcomeClients clients = new OutcomeClients(scenario);
-    clients.recoverGroups();
+    new SimulatedRecovery(scenario).recoverCluster();
 
     assertThat(clients.getLoss().lossesByShard().values())
         .hasSize(PLAN.shardCount())

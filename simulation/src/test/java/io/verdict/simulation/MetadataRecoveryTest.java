@@ -17,19 +17,16 @@ import io.verdict.protocol.metadata.AdminOperation.CreateTopic;
 import io.verdict.protocol.metadata.AdminOperation.DeleteTopic;
 import io.verdict.protocol.metadata.AdminOperation.DrainBroker;
 import io.verdict.protocol.metadata.AdminOperation.ReassignPartition;
-import io.verdict.protocol.metadata.AdminOperation.RecreatePartitions;
 import io.verdict.protocol.metadata.AdminOperation.UnregisterBroker;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.EventLoop;
-import io.verdict.server.controller.RetentionSuspension;
-import io.verdict.server.health.RecoveryProcedure;
-import io.verdict.server.health.RecoveryProcedure.AffectedPartition;
-import io.verdict.server.health.RecoveryProcedure.Findings;
-import io.verdict.server.node.NodeLoop;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.log.PartitionEntries;
+import io.verdict.server.recovery.plan.Findings;
+import io.verdict.server.recovery.plan.Findings.AffectedPartition;
+import io.verdict.server.recovery.plan.Findings.RecoveredGroup;
 import io.verdict.server.wal.OfflineLogReader;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.io.IOException;
@@ -41,7 +38,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,48 +51,40 @@ class MetadataRecoveryTest {
   private Scenario scenario = Scenario.startCluster(3, 6, 1);
   private int clientCount;
 
-  /** The survivor must still know the brokers after its restart, so that the dry run asks them. */
-  @BeforeEach
-  void waitForCheckpoint() {
-    scenario.runFor(Duration.ofSeconds(40));
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void keepsPartitionThatMovedInTheLostInterval(boolean restartsBrokersFirst) throws IOException {
+  void keepsPartitionThatMovedInTheLostInterval(boolean restartsNodesFirst) throws IOException {
     int groupId = createTopicWithRecords("moved", 3);
     int[] targetIds = movePartitionInLostInterval("moved", groupId);
     loseControllerMajority();
-    if (restartsBrokersFirst) {
+    if (restartsNodesFirst) {
+      startNodes();
       restartNodes(scenario.cluster.brokers);
     }
 
-    assertThat(createProcedure().examineCluster().movedPartitions())
+    assertThat(recoverCluster().movedPartitions())
         .extracting(AffectedPartition::groupId)
         .containsExactly(groupId);
-    recoverCluster();
 
     assertThat(getPlacement(groupId).replicaNodeIds()).containsExactlyInAnyOrder(targetIds);
     assertThat(getLeader(groupId).getLogEndOffset()).isGreaterThanOrEqualTo(RECORD_COUNT);
   }
 
   @Test
-  void waitsForTheBrokersAcrossARestartOfTheControllers() throws IOException {
+  void refusesAPlanWithoutEveryBroker() throws IOException {
     int groupId = createTopicWithRecords("moved", 3);
     int[] targetIds = movePartitionInLostInterval("moved", groupId);
     loseControllerMajority();
-    Arrays.stream(targetIds)
-        .mapToObj(scenario.cluster.nodes::get)
-        .forEach(SimulatedNode::killProcess);
+    List<SimulatedNode> targets =
+        Arrays.stream(targetIds).mapToObj(scenario.cluster.nodes::get).toList();
 
-    assertThatThrownBy(() -> createProcedure().recoverCluster())
-        .hasMessageContaining("waits for brokers " + Arrays.toString(targetIds));
+    assertThatThrownBy(() -> new SimulatedRecovery(scenario).createPlan(targets))
+        .hasMessageContaining("Nodes %s were not inspected", Arrays.toString(targetIds));
+
+    recoverCluster();
     // After a checkpoint, the recovery is in the snapshots.
     scenario.runFor(Duration.ofSeconds(40));
-    restartNodes(scenario.cluster.controllers);
-    scenario.cluster.startNodes();
-    scenario.runFor(Duration.ofSeconds(15));
-
+    restartNodes(scenario.cluster.nodes);
     assertThat(getLeader(groupId).getLogEndOffset()).isGreaterThanOrEqualTo(RECORD_COUNT);
   }
 
@@ -131,21 +119,18 @@ class MetadataRecoveryTest {
   }
 
   @Test
-  void runningBrokersReplaceTheirLostMetadata() throws IOException {
+  void runningClientReplacesItsLostMetadata() throws IOException {
+    VerdictAdmin admin = openAdmin();
     getSurvivor().killProcess();
     for (int count = 0; count < 30; count++) {
       createTopic("lost" + count, 1);
     }
+    assertThat(waitFor(admin.listTopicsAsync())).contains("lost0");
     loseControllerMajority();
 
-    createProcedure().recoverCluster();
-    scenario.runFor(Duration.ofSeconds(5));
+    recoverCluster();
 
-    for (SimulatedNode broker : scenario.cluster.brokers) {
-      for (NodeLoop loop : broker.getLoops()) {
-        assertThat(loop.context().cluster().getMetadata().getTopic("lost0")).isNull();
-      }
-    }
+    assertThat(waitFor(admin.listTopicsAsync())).doesNotContain("lost0");
   }
 
   @Test
@@ -158,15 +143,8 @@ class MetadataRecoveryTest {
     Arrays.stream(lostNodeIds)
         .mapToObj(scenario.cluster.nodes::get)
         .forEach(SimulatedNode::eraseDisk);
-    Arrays.stream(lostNodeIds)
-        .skip(1)
-        .mapToObj(scenario.cluster.nodes::get)
-        .forEach(SimulatedNode::startProcess);
-    scenario.runFor(Duration.ofSeconds(5));
-    assertThat(createProcedure().recoverCluster().needsRecovery()).isFalse();
-    startNodes();
 
-    assertThat(createProcedure().recoverCluster().lostPartitions())
+    assertThat(recoverCluster().lostPartitions())
         .extracting(AffectedPartition::groupId)
         .contains(groupIds[1])
         .doesNotContain(groupIds[0]);
@@ -196,7 +174,7 @@ class MetadataRecoveryTest {
     }
     startNodes();
 
-    assertThat(createProcedure().recoverCluster().survivors()).isEmpty();
+    assertThat(new SimulatedRecovery(scenario).createPlan().needsRecovery()).isFalse();
   }
 
   @Test
@@ -250,7 +228,8 @@ class MetadataRecoveryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void keepsReplicasOfABrokerThatNoSurvivorKnows(boolean isTopicKnown) throws IOException {
+  void keepsReplicasOfABrokerThatTheSurvivingMetadataLacks(boolean isTopicKnown)
+      throws IOException {
     if (isTopicKnown) {
       createTopicWithRecords("single", 1);
     }
@@ -262,34 +241,15 @@ class MetadataRecoveryTest {
                 new ReassignPartition("single", 0, new int[] {broker.getNodeId()})));
     scenario.runFor(Duration.ofSeconds(10));
     loseControllerMajority();
-    broker.killProcess();
-
-    createProcedure().recoverCluster();
-    scenario.runFor(Duration.ofSeconds(40));
-    restartNodes(scenario.cluster.controllers);
-    startNodes();
-
-    scenario.runFor(Duration.ofSeconds(30));
-    assertThat(broker.findReplica(groupId)).as("the only replica").isNotNull();
-    assertThat(getGroupId("__recovered-1")).isEqualTo(groupId);
-    assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(RECORD_COUNT);
-
-    waitFor(openAdmin().deleteTopicAsync("__recovered-1"));
-    scenario.runFor(Duration.ofSeconds(5));
-    assertThat(broker.findReplica(groupId)).isNull();
-    assertThat(getMetadata().getTopic("__recovered-1")).isNull();
-  }
-
-  @Test
-  void continuesPartitionWhoseUnknownBrokerReturnsBetweenTwoRuns() throws IOException {
-    int groupId = returnUnknownBrokerAfterInterruptedRun();
 
     assertThat(recoverCluster().lostPartitions()).isEmpty();
 
-    assertThat(scenario.cluster.findLeader(groupId)).as("leader").isNotNull();
-    assertThat(getGroupId("single")).isEqualTo(groupId);
-    commitRecords("single");
-    assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(2 * RECORD_COUNT);
+    String topic = isTopicKnown ? "single" : "__recovered-1";
+    assertThat(getGroupId(topic)).isEqualTo(groupId);
+    assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(RECORD_COUNT);
+    waitFor(openAdmin().deleteTopicAsync(topic));
+    scenario.runFor(Duration.ofSeconds(5));
+    assertThat(broker.findReplica(groupId)).isNull();
   }
 
   @Test
@@ -299,69 +259,12 @@ class MetadataRecoveryTest {
     loseControllerMajority();
     broker.killProcess();
     SimulatedNode.Backup originalDisk = broker.createBackup();
-    assertThatThrownBy(() -> createProcedure().recoverCluster())
-        .hasMessageContaining("waits for brokers");
     broker.eraseDisk();
     startNodes();
     scenario.runFor(Duration.ofSeconds(10));
-
-    broker.killProcess();
     broker.restoreBackup(originalDisk);
-    startNodes();
-    scenario.runFor(Duration.ofSeconds(10));
 
-    assertThat(scenario.cluster.findLeader(groupId)).as("leader").isNotNull();
-    assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(RECORD_COUNT);
-  }
-
-  /** The command decided to recreate the partition just before its broker returned. */
-  @Test
-  void keepsReplicaThatReturnsJustBeforeItsRecreation() {
-    int groupId = returnUnknownBrokerAfterInterruptedRun();
-
-    waitFor(openAdmin().performOperationAsync(new RecreatePartitions(List.of(groupId))));
-    scenario.runFor(Duration.ofSeconds(10));
-
-    assertThat(getGroupId("__recovered-1")).isEqualTo(groupId);
-    assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(RECORD_COUNT);
-  }
-
-  /** Returns the group id of a partition that moved to that broker in the lost interval. */
-  private int returnUnknownBrokerAfterInterruptedRun() {
-    int groupId = createTopicWithRecords("single", 1);
-    SimulatedNode unknownBroker = registerBrokerInLostInterval();
-    waitFor(
-        openAdmin()
-            .performOperationAsync(
-                new ReassignPartition("single", 0, new int[] {unknownBroker.getNodeId()})));
-    scenario.runFor(Duration.ofSeconds(10));
-    loseControllerMajority();
-    SimulatedNode knownBroker = scenario.cluster.brokers.get(4);
-    unknownBroker.killProcess();
-    knownBroker.killProcess();
-    assertThatThrownBy(() -> createProcedure().recoverCluster())
-        .hasMessageContaining("waits for brokers");
-    restartNodes(List.of(knownBroker));
-    restartNodes(List.of(unknownBroker));
-    return groupId;
-  }
-
-  @ParameterizedTest
-  @CsvSource({"retention.ms, 1000, -1", "cleanup.policy, compact, delete"})
-  void suspendsRetentionWhileItWaitsForABroker(String key, String earlierValue, String lostValue) {
-    int groupId = createTopicWithLostSetting(key, earlierValue, lostValue);
-    List<SimulatedNode> hosts = scenario.cluster.getHosts(groupId);
-    loseControllerMajority();
-    scenario.cluster.brokers.stream()
-        .filter(broker -> !hosts.contains(broker))
-        .forEach(SimulatedNode::killProcess);
-
-    assertThatThrownBy(() -> createProcedure().recoverCluster())
-        .hasMessageContaining("waits for brokers");
-    assertThat(RetentionSuspension.listSuspendedSettings(getMetadata())).isEmpty();
-    scenario.runFor(Duration.ofSeconds(90));
-    startNodes();
-    restartNodes(scenario.cluster.brokers);
+    recoverCluster();
 
     assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(RECORD_COUNT);
   }
@@ -398,7 +301,6 @@ class MetadataRecoveryTest {
   @Test
   void noFollowerPublishesAnOverwrittenDeletion() throws IOException {
     scenario = Scenario.startClusterWithSmallAppends(32);
-    waitForCheckpoint();
     createTopic("payments", 3);
     logOnlyOnLeader(new DeleteTopic("payments")).forEach(SimulatedNode::eraseDisk);
     startNodes();
@@ -458,13 +360,12 @@ class MetadataRecoveryTest {
     int groupId = createTopicWithRecords("moved", 3);
     SimulatedNode broker = movePastOutdatedReplica(groupId);
     loseControllerMajority();
-    broker.killProcess();
+    // Only the other brokers know it, as a witness.
+    assertThatThrownBy(() -> new SimulatedRecovery(scenario).createPlan(List.of(broker)))
+        .hasMessageContaining("Nodes [%d] were not inspected", broker.getNodeId());
 
-    createProcedure().recoverCluster();
-    startNodes();
-    scenario.runFor(Duration.ofSeconds(30));
+    recoverCluster();
 
-    assertThat(broker.findReplica(groupId)).as("the only complete replica").isNotNull();
     assertThat(getGroupId("moved")).isEqualTo(groupId);
     assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(2 * RECORD_COUNT);
   }
@@ -478,10 +379,8 @@ class MetadataRecoveryTest {
     restartNodes(List.of(broker));
     movePastOutdatedReplica(groupId, broker);
     loseControllerMajority();
-    broker.killProcess();
 
-    createProcedure().recoverCluster();
-    startNodes();
+    recoverCluster();
     scenario.runFor(Duration.ofSeconds(30));
 
     assertThat(broker.findReplica(groupId)).as("the only complete replica").isNotNull();
@@ -490,56 +389,28 @@ class MetadataRecoveryTest {
   }
 
   @Test
-  void deletedTopicWithAnUnlocatedPartitionStaysDeleted() throws IOException {
+  void continuesFromTheOutdatedSurvivorIfTheUnknownBrokerIsExcluded() throws IOException {
     int groupId = createTopicWithRecords("moved", 3);
     SimulatedNode broker = movePastOutdatedReplica(groupId);
     loseControllerMajority();
     broker.killProcess();
-    createProcedure().recoverCluster();
 
-    waitFor(openAdmin().deleteTopicAsync("moved"));
-    startNodes();
-    scenario.runFor(Duration.ofSeconds(30));
+    assertThat(new SimulatedRecovery(scenario).recoverCluster(List.of(broker)).recoveredGroups())
+        .extracting(RecoveredGroup::groupId)
+        .contains(groupId);
 
-    assertThat(getMetadata().getTopic("__recovered-1")).isNull();
-    assertThat(scenario.cluster.brokers).allMatch(node -> node.findReplica(groupId) == null);
-  }
-
-  @Test
-  void secondRunContinuesFromTheOutdatedSurvivor() throws IOException {
-    int groupId = createTopicWithRecords("moved", 3);
-    SimulatedNode broker = movePastOutdatedReplica(groupId);
-    loseControllerMajority();
-    broker.killProcess();
-    createProcedure().recoverCluster();
-    scenario.runFor(Duration.ofSeconds(5));
-    acceptDivergence(broker);
-
-    assertThat(createProcedure().recoverCluster().survivors())
-        .extracting(RecoveryProcedure.Survivor::groupId)
-        .containsOnly(groupId);
-
-    scenario.runFor(Duration.ofSeconds(5));
     assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(RECORD_COUNT);
-    assertThat(getMetadata().isGroupUnlocated(groupId)).isFalse();
   }
 
   @Test
   void keepsUnknownBrokersReplicaAfterTheOutdatedSurvivorContinued() throws IOException {
     int groupId = createTopicWithRecords("moved", 3);
-    SimulatedNode broker = returnUnknownBrokerAfterSecondRun(groupId);
 
-    waitFor(
-        openAdmin()
-            .performOperationAsync(
-                new ReassignPartition("moved", 0, new int[] {broker.getNodeId()})));
-    waitForCheckpoint();
-    broker.losePower();
-    restartNodes(List.of(broker));
+    SimulatedNode broker = returnExcludedBroker(groupId);
 
-    assertThat(scenario.cluster.findLeader(groupId)).isEqualTo(broker);
+    assertThat(broker.isAlive()).isFalse();
     assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(RECORD_COUNT);
-    assertThat(countArchivedRecords(broker, groupId))
+    assertThat(countStoredRecords(broker, groupId))
         .as("the only complete replica")
         .isEqualTo(2 * RECORD_COUNT);
   }
@@ -548,7 +419,7 @@ class MetadataRecoveryTest {
   @ExpectedToFail(
       "recover-deletes-unknown-newer-replica: storage cannot give a log another group id")
   void servesUnknownBrokersReplicaAfterTheOutdatedSurvivorContinued() throws IOException {
-    returnUnknownBrokerAfterSecondRun(createTopicWithRecords("moved", 3));
+    returnExcludedBroker(createTopicWithRecords("moved", 3));
     scenario.runFor(Duration.ofSeconds(30));
 
     OutcomeClients clients = new OutcomeClients(scenario);
@@ -557,22 +428,35 @@ class MetadataRecoveryTest {
         .contains(2 * RECORD_COUNT);
   }
 
-  private SimulatedNode returnUnknownBrokerAfterSecondRun(int groupId) throws IOException {
+  private SimulatedNode returnExcludedBroker(int groupId) throws IOException {
     SimulatedNode broker = movePastOutdatedReplica(groupId);
     loseControllerMajority();
     broker.killProcess();
-    createProcedure().recoverCluster();
-    scenario.runFor(Duration.ofSeconds(5));
-    acceptDivergence(broker);
-    createProcedure().recoverCluster();
-    scenario.runFor(Duration.ofSeconds(5));
-
+    new SimulatedRecovery(scenario).recoverCluster(List.of(broker));
+    broker.expectHalt("a recovery replaced");
     restartNodes(List.of(broker));
     return broker;
   }
 
+  private static int countStoredRecords(SimulatedNode broker, int groupId) throws IOException {
+    List<Object> items = new ArrayList<>();
+    OfflineLogReader.open(broker.disk)
+        .readEntries(
+            groupId,
+            0,
+            (index, entry) -> {
+              if (entry.type() == LogEntry.Type.COMMAND) {
+                items.addAll(PartitionEntries.decodeCommand(entry.payload()));
+              }
+              return true;
+            });
+    return items.stream()
+        .mapToInt(item -> item instanceof PartitionEntries.Write write ? write.recordCount() : 0)
+        .sum();
+  }
+
   @Test
-  void keepsReplicaOfAnIsolatedLeaderThatLearnsTheNewTermFirst() throws IOException {
+  void keepsReplicaOfAnIsolatedLeaderThatRunsThroughTheRecovery() throws IOException {
     int groupId = createTopicWithRecords("moved", 3);
     SimulatedNode broker = registerBrokerInLostInterval();
     List<SimulatedNode> hosts = scenario.cluster.getHosts(groupId);
@@ -584,45 +468,19 @@ class MetadataRecoveryTest {
     commitRecords("moved");
     scenario.network.isolateHost(broker.getHost());
     hosts.subList(1, 3).forEach(SimulatedNode::eraseDisk);
-    acceptDivergence(broker);
     loseControllerMajority();
-    createProcedure().recoverCluster();
+    // The operator cannot reach this broker, so it runs through the recovery.
+    scenario.simulation.monitor.excludeNode(broker);
+    broker.expectHalt("a recovery replaced");
+    new SimulatedRecovery(scenario).recoverCluster(List.of(broker));
+    assertThat(broker.isServing()).isTrue();
 
-    scenario.simulation.setInterceptor(
-        (source, target, message) ->
-            message instanceof MetadataUpdate ? Duration.ofSeconds(1).toNanos() : 0);
     scenario.network.healLinks();
     scenario.runFor(Duration.ofSeconds(30));
 
-    assertThat(broker.findReplica(groupId)).isNull();
-    assertThat(countArchivedRecords(broker, groupId)).isEqualTo(2 * RECORD_COUNT);
-  }
-
-  private static int countArchivedRecords(SimulatedNode broker, int groupId) throws IOException {
-    List<Object> items = new ArrayList<>();
-    for (String name : broker.disk.listDirectory("")) {
-      if (name.startsWith("suspect-group-" + groupId + "-")) {
-        OfflineLogReader.open(broker.disk.copyDirectory(name))
-            .readEntries(
-                groupId,
-                0,
-                (index, entry) -> {
-                  if (entry.type() == LogEntry.Type.COMMAND) {
-                    items.addAll(PartitionEntries.decodeCommand(entry.payload()));
-                  }
-                  return true;
-                });
-      }
-    }
-    return items.stream()
-        .mapToInt(item -> item instanceof PartitionEntries.Write write ? write.recordCount() : 0)
-        .sum();
-  }
-
-  /** The next run discards entries that only {@code broker} has committed. */
-  private void acceptDivergence(SimulatedNode broker) {
-    scenario.simulation.monitor.excludeNode(broker);
-    scenario.simulation.monitor.resetHistory();
+    assertThat(broker.isAlive()).isFalse();
+    assertThat(countStoredRecords(broker, groupId)).isEqualTo(2 * RECORD_COUNT);
+    assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(RECORD_COUNT);
   }
 
   /** Returns the broker that joins in the lost interval, and gets the partition's only replica. */
@@ -693,7 +551,6 @@ class MetadataRecoveryTest {
 
   private void loseControllerMajority() {
     scenario.cluster.controllers.subList(0, 2).forEach(SimulatedNode::eraseDisk);
-    startNodes();
   }
 
   private void startNodes() {
@@ -709,9 +566,7 @@ class MetadataRecoveryTest {
   }
 
   private Findings recoverCluster() throws IOException {
-    Findings findings = createProcedure().recoverCluster();
-    restartNodes(scenario.cluster.brokers);
-    return findings;
+    return new SimulatedRecovery(scenario).recoverCluster();
   }
 
   private int createTopic(String name, int replicationFactor) {
@@ -762,10 +617,6 @@ class MetadataRecoveryTest {
             scenario.cluster.nodes.get(getPlacement(groupId).leaderId()).findPartition(groupId));
     assertThat(partition.isLeader()).isTrue();
     return partition;
-  }
-
-  private RecoveryProcedure createProcedure() {
-    return new RecoveryProcedure(openAdmin(), new SimulatedWaiter(scenario));
   }
 
   private VerdictAdmin openAdmin() {

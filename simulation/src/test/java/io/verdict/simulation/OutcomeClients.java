@@ -18,7 +18,6 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.AuditMessage;
 import io.verdict.protocol.message.Message;
-import io.verdict.protocol.message.NodeMessage;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.TransactionHandle;
@@ -27,11 +26,11 @@ import io.verdict.server.node.NodeLoop;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.read.ReadResult;
 import io.verdict.testkit.simulator.SimulatedProcess;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -128,20 +127,6 @@ final class OutcomeClients {
     return ((AuditMessage.DecisionStates) response).states().get(0);
   }
 
-  /** Starts every node, and sends the requests of {@code verdict recover --accept-data-loss}. */
-  void recoverGroups() {
-    scenario.simulation.monitor.resetHistory();
-    scenario.cluster.startNodes();
-    List<SimulatedNode> nodes = scenario.cluster.nodes;
-    scenario.waitUntil(
-        Duration.ofSeconds(20), () -> nodes.stream().allMatch(SimulatedNode::isServing));
-    Map<Integer, Long> directoryIds = new TreeMap<>();
-    nodes.forEach(node -> directoryIds.put(node.getNodeId(), node.getDirectoryId()));
-    nodes.forEach(
-        node -> sendRequest(node, 0, new NodeMessage.RecoverGroups(0, directoryIds, true)));
-    scenario.runFor(Duration.ofSeconds(10));
-  }
-
   Message sendRequest(SimulatedNode node, int groupId, Message request) {
     CompletableFuture<Message> response = new CompletableFuture<>();
     loop.execute(
@@ -157,12 +142,21 @@ final class OutcomeClients {
     return waitFor(response);
   }
 
-  /** Returns how many records a consumer gets from the first MiB of a partition. */
+  /** Returns how many records a consumer gets from a partition. */
   int countRecords(int groupId) {
     Partition partition = scenario.cluster.findLeader(groupId).findPartition(groupId);
-    return readBatches(groupId, partition.getLogStartOffset()).batches().stream()
-        .mapToInt(batch -> Iterables.size(MemoryRecords.readableRecords(batch).records()))
-        .sum();
+    int recordCount = 0;
+    long offset = partition.getLogStartOffset();
+    while (true) {
+      ReadResult result = readBatches(groupId, offset);
+      for (ByteBuffer batch : result.batches()) {
+        recordCount += Iterables.size(MemoryRecords.readableRecords(batch).records());
+      }
+      if (result.nextOffset() <= offset) {
+        return recordCount;
+      }
+      offset = result.nextOffset();
+    }
   }
 
   ReadResult readBatches(int groupId, long offset) {

@@ -10,7 +10,6 @@ import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.metadata.AdminOperation.DrainBroker;
 import io.verdict.protocol.transaction.Handle;
-import io.verdict.server.health.RecoveryProcedure;
 import io.verdict.server.raft.Replica;
 import java.io.IOException;
 import java.time.Duration;
@@ -113,11 +112,8 @@ class RandomLossTest {
 
     lostNodes.forEach(SimulatedNode::eraseDisk);
     scenario.simulation.monitor.resetHistory();
-    startInRandomOrder(cluster.controllers);
-    new RecoveryProcedure(new OutcomeClients(scenario).admin, new SimulatedWaiter(scenario))
-        .recoverCluster();
-    cluster.brokers.forEach(SimulatedNode::killProcess);
-    startInRandomOrder(cluster.brokers);
+    new SimulatedRecovery(scenario).applyPlan(List.of());
+    startInRandomOrder(cluster.nodes);
 
     resolveHandles();
     appliedIndexes.forEach(

@@ -150,20 +150,22 @@ class RelocationTest {
 
   /** Only the other replacement runs, which has never met the returning directory. */
   @Test
-  void movedClusterRejectsADirectoryThatARecoveryRetired() {
+  void movedClusterRejectsADirectoryThatARecoveryExcluded() throws IOException {
     cluster.nodes.forEach(node -> restartNode(node, otherPort, otherPort));
     assertReplication();
     SimulatedNode returning = cluster.controllers.get(0);
     SimulatedNode.Backup retiredDisk = returning.createBackup();
     cluster.controllers.subList(0, 2).forEach(SimulatedNode::eraseDisk);
-    new OutcomeClients(scenario).recoverGroups();
+    new SimulatedRecovery(scenario).recoverCluster();
 
     cluster.nodes.forEach(SimulatedNode::killProcess);
     returning.restoreBackup(retiredDisk);
+    returning.expectHalt("a recovery replaced");
     cluster.controllers.subList(0, 2).forEach(SimulatedNode::startProcess);
-    scenario.waitUntil(ofSeconds(10), returning::isServing);
+    scenario.runFor(ofSeconds(10));
 
-    assertThat(returning.disk.listFiles()).anyMatch(path -> path.matches("suspect-\\w+/wal/.+"));
+    assertThat(returning.isAlive()).isFalse();
+    assertThat(returning.disk.listFiles()).noneMatch(path -> path.startsWith("suspect-"));
   }
 
   private void listenAsOriginal(SimulatedNode node) throws IOException {

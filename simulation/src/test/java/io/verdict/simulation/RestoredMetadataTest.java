@@ -7,7 +7,6 @@ import io.verdict.client.Committed;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.ClusterMetadata;
-import io.verdict.server.health.RecoveryProcedure;
 import io.verdict.server.partition.Partition;
 import java.io.IOException;
 import java.time.Duration;
@@ -69,7 +68,7 @@ class RestoredMetadataTest {
     scenario.simulation.monitor.resetHistory();
     scenario.cluster.startNodes();
     scenario.runFor(Duration.ofSeconds(20));
-    new RecoveryProcedure(clients.admin, new SimulatedWaiter(scenario)).recoverCluster();
+    new SimulatedRecovery(scenario).recoverCluster();
     scenario.runFor(Duration.ofSeconds(10));
     int lostEpoch = getLeaderEpoch();
 
@@ -147,7 +146,7 @@ class RestoredMetadataTest {
     backup.replaceDisks(scenario.cluster.nodes);
     scenario.cluster.controllers.subList(0, 2).forEach(SimulatedNode::eraseDisk);
     restartNodes();
-    new RecoveryProcedure(clients.admin, new SimulatedWaiter(scenario)).recoverCluster();
+    new SimulatedRecovery(scenario).recoverCluster();
     restartNodes();
 
     assertThat(commitRecord(clients, "restored")).isGreaterThan(lostOffset);

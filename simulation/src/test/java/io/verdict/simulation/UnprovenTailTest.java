@@ -24,7 +24,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One controller holds a commit that the others have overwritten, and then leads after a loss. */
 class UnprovenTailTest {
@@ -96,11 +95,11 @@ class UnprovenTailTest {
   }
 
   @Test
-  void recoveryChangesNoAnswer() {
+  void recoveryChangesNoAnswer() throws IOException {
     cancelWithoutTailHolder();
 
     otherControllers.forEach(SimulatedNode::eraseDisk);
-    clients.recoverGroups();
+    new SimulatedRecovery(scenario).recoverCluster();
 
     assertAnswersAreStable();
     clients.assertWithheld(
@@ -108,19 +107,58 @@ class UnprovenTailTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "recover-delivers-aborted-order: partitions follow an unproven commit",
-      withExceptions = AssertionError.class)
-  void recoveryDeliversNoAbortedRecord() {
+  void recoveryDeliversNoAbortedRecord() throws IOException {
     cancelWithoutTailHolder();
-
     otherControllers.forEach(SimulatedNode::eraseDisk);
-    clients.recoverGroups();
-    scenario.runFor(Duration.ofSeconds(10));
 
-    assertThat(clients.countRecords(cluster.getMetadata().getTopic("outcomes").groupIds()[0]))
-        .as("delivered records")
-        .isEqualTo(1);
+    assertThat(new SimulatedRecovery(scenario).recoverCluster().undeliveredBatches())
+        .singleElement()
+        .satisfies(
+            batch -> {
+              assertThat(batch.handle()).isEqualTo(cancelled.toString());
+              assertThat(batch.idempotencyKey()).isEqualTo(KEY);
+              assertThat(batch.topic()).isEqualTo("outcomes");
+              assertThat(batch.baseOffset()).isEqualTo(1);
+            });
+
+    assertOnlyKeptRecordIsDelivered();
+  }
+
+  /** The shard must still withdraw the commit after it has restarted from a snapshot. */
+  @Test
+  void recoveryDeliversNoAbortedRecordToALateBroker() throws IOException {
+    cancelWithoutTailHolder();
+    otherControllers.forEach(SimulatedNode::eraseDisk);
+    new SimulatedRecovery(scenario).applyPlan(List.of());
+    cluster.controllers.forEach(SimulatedNode::startProcess);
+    scenario.runFor(Duration.ofSeconds(40));
+    cluster.controllers.forEach(SimulatedNode::killProcess);
+
+    assertOnlyKeptRecordIsDelivered();
+  }
+
+  /** The tail holder leads, because the other restored controller's log is shorter. */
+  @Test
+  void restoreWithoutAControllerDeliversNoAbortedRecord() throws IOException {
+    List<SimulatedNode> nodes = new ArrayList<>(cluster.nodes);
+    nodes.remove(otherControllers.get(0));
+    ClusterCopy backup = ClusterCopy.createBackup(scenario, nodes, node -> clients.getNow());
+    cancelWithoutTailHolder();
+    otherControllers.get(0).eraseDisk();
+
+    backup.replaceDisks(nodes);
+
+    assertOnlyKeptRecordIsDelivered();
+  }
+
+  private void assertOnlyKeptRecordIsDelivered() {
+    cluster.startNodes();
+    scenario.runFor(Duration.ofSeconds(20));
+    int partitionId = cluster.getMetadata().getTopic("outcomes").groupIds()[0];
+    assertThat(cluster.findLeader(partitionId).findPartition(partitionId).listOpenTransactions(1))
+        .isEmpty();
+    assertThat(clients.countRecords(partitionId)).as("delivered records").isEqualTo(1);
+    assertThat(clients.getLoggedState(cancelled)).isEqualTo(AuditMessage.State.ABORTED);
   }
 
   private void cancelWithoutTailHolder() {

@@ -2,6 +2,7 @@ package io.verdict.protocol.message;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.List;
 
@@ -27,6 +28,7 @@ public sealed interface AuditMessage extends Message {
    *
    * @param appliedIndex the last entry that the replica knows to be committed
    * @param isServing whether the replica leads with a quorum, and so can append markers
+   * @param recoveryIndexes the entries at which a recovery continued the log
    */
   @Tag(2)
   record MarkerPage(
@@ -36,7 +38,8 @@ public sealed interface AuditMessage extends Message {
       long nextIndex,
       long appliedIndex,
       boolean isServing,
-      List<PartitionEvent> events)
+      List<PartitionEvent> events,
+      @TaggedField(0) List<Long> recoveryIndexes)
       implements AuditMessage {}
 
   /** A marker or, in state OPEN, a transactional write, at an index of a partition's log. */

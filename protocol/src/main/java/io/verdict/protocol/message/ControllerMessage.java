@@ -173,20 +173,6 @@ public sealed interface ControllerMessage extends Message {
   record AccessDescription(long requestId, ErrorCode error, List<Acl> acls, List<ScramUser> users)
       implements ControllerMessage {}
 
-  /**
-   * Asks a controller for the metadata that a recovery from its log would keep. It needs wire
-   * version 3.
-   */
-  @Tag(50)
-  record GetLoggedMetadata(long requestId) implements ControllerMessage {}
-
-  /**
-   * Answers {@link GetLoggedMetadata} with an encoded snapshot, which includes uncommitted entries.
-   */
-  @Tag(51)
-  record LoggedMetadata(long requestId, ErrorCode error, byte[] snapshot)
-      implements ControllerMessage {}
-
   /** Tells a client why its connection is being closed. The transport consumes it. */
   @Tag(22)
   record ProtocolError(String detail) implements ControllerMessage {}

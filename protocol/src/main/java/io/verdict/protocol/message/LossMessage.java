@@ -43,7 +43,7 @@ public sealed interface LossMessage extends Message {
   @Tag(7)
   record RollbackHandled(int shard, long incarnationId) implements LossMessage, NodeOnly {}
 
-  /** Names the directories that a recovery has replaced, each with its last known run. */
+  /** A node of release 0.3 sends it after a recovery. It is ignored. */
   @Tag(8)
   record RetireDirectories(Map<Long, Long> incarnationIdsByDirectoryId)
       implements LossMessage, NodeOnly {}
@@ -79,6 +79,27 @@ public sealed interface LossMessage extends Message {
   @Tag(12)
   record DirectoryReplaced(boolean isFromCurrentRun, List<Long> knownDirectoryIds)
       implements LossMessage, NodeOnly {}
+
+  /**
+   * The first message of a node that a recovery has moved beyond the initial generation, and the
+   * answer to such a message. It needs wire version 4.
+   *
+   * @param generation null until the sender has joined a cluster
+   * @param isActive false while the sender's logs still precede the recovery
+   */
+  @Tag(13)
+  record GenerationNotice(@Nullable Generation generation, boolean isActive)
+      implements LossMessage, NodeOnly {}
+
+  /**
+   * The history of a cluster from one recovery to the next.
+   *
+   * @param ancestorIds the generations that this one replaces, directly or indirectly
+   * @param lastIncarnationIds the last known run of each data directory in those generations
+   */
+  record Generation(long id, List<Long> ancestorIds, List<Long> lastIncarnationIds) {
+    public static final Generation INITIAL = new Generation(0, List.of(), List.of());
+  }
 
   /** A declared loss of one shard. */
   record ShardLoss(long lossId, LostInterval interval, boolean needsAcknowledgement) {}

@@ -1,11 +1,9 @@
 package io.verdict.protocol.message;
 
-import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.net.Address;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -62,66 +60,11 @@ public sealed interface NodeMessage extends Message {
   @Tag(7)
   record PositionConfirmation(Evidence evidence) implements NodeMessage, NodeOnly {}
 
-  /**
-   * An operator asks for the receiver's groups in which no majority of the voters can ever answer.
-   *
-   * @param directoryIds each running node's directory; a voter with another one is lost permanently
-   * @param apply whether such groups continue without their lost voters
-   */
-  @Tag(8)
-  record RecoverGroups(long requestId, Map<Integer, Long> directoryIds, boolean apply)
-      implements NodeMessage {}
+  // Release 0.3 used the tags 8, 9, 20 and 22 between `verdict recover` and the nodes.
 
-  /**
-   * As {@link RecoverGroups}, for the listed groups only. It needs wire version 3. The sender has
-   * compared the replicas, so the receiver's need not be voters.
-   *
-   * @param generationsByGroupId for each listed group, the generation of some nodes' replicas, by
-   *     node id. A voter of another generation is lost too. The receiver archives its own replica
-   *     if that is incomplete and has {@link #ARCHIVED_GENERATION} here
-   */
-  @Tag(20)
-  record RecoverListedGroups(
-      RecoverGroups request, Map<Integer, Map<Integer, Long>> generationsByGroupId)
-      implements NodeMessage {
-    public static final long ARCHIVED_GENERATION = -1;
-  }
-
-  /** Asks the receiving node for its replicas. It needs wire version 3. */
+  /** A metadata leader of release 0.3 sends it after a recovery. It is ignored. */
   @Tag(21)
-  record ListReplicas(long requestId) implements NodeMessage {}
-
-  /**
-   * Answers {@link ListReplicas}.
-   *
-   * @param metadataVersion the highest among the node's event loops
-   */
-  @Tag(22)
-  record ReplicaList(
-      long requestId, ErrorCode error, long metadataVersion, List<StoredReplica> replicas)
-      implements NodeMessage {}
-
-  /**
-   * One node's replica of a group.
-   *
-   * @param generation differs from that of a replica that this directory has deleted
-   * @param voter whether it is a voter of the latest membership in its log
-   * @param memberIds the nodes of that membership
-   * @param incomplete whether it may have a snapshot without all of the compacted records before it
-   * @param firstMissingOffset the offset below which it has every retained record, or -1 if unknown
-   */
-  record StoredReplica(
-      int groupId,
-      int nodeId,
-      long generation,
-      long term,
-      long lastIndex,
-      long lastTerm,
-      boolean voter,
-      List<Integer> memberIds,
-      boolean incomplete,
-      long firstMissingOffset,
-      boolean diskFull) {}
+  record ListReplicas(long requestId) implements NodeMessage, NodeOnly {}
 
   /** Needs wire version 3. */
   @Tag(40)
@@ -130,14 +73,6 @@ public sealed interface NodeMessage extends Message {
   /** Answers {@link GetWallClock}. */
   @Tag(41)
   record WallClockReport(long wallClockMillis) implements NodeMessage, NodeOnly {}
-
-  /** Answers {@link RecoverGroups}. */
-  @Tag(9)
-  record RecoveryReport(long requestId, ErrorCode error, List<GroupWithoutMajority> groups)
-      implements NodeMessage {}
-
-  /** A group whose replica on the sender survives, with a log up to {@code lastIndex}. */
-  record GroupWithoutMajority(int groupId, long lastIndex, List<Integer> lostNodeIds) {}
 
   /**
    * The facts that are fixed when a cluster is founded.

@@ -48,13 +48,6 @@ public sealed interface AdminOperation {
   @Tag(8)
   record Rebalance(boolean enabled) implements AdminOperation {}
 
-  /**
-   * Replaces partitions that have no surviving replica by empty ones, under new group ids. It needs
-   * wire version 3.
-   */
-  @Tag(9)
-  record RecreatePartitions(List<Integer> groupIds) implements AdminOperation {}
-
   /** A change to the ACLs or SCRAM users. */
   sealed interface AccessOperation extends AdminOperation {}
 

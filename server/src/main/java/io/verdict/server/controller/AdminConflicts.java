@@ -74,9 +74,6 @@ final class AdminConflicts {
       return new Scope(new Resource(Kind.BROKER, drain.nodeId()), anyPartition);
     } else if (operation instanceof AdminOperation.UnregisterBroker unregister) {
       return new Scope(new Resource(Kind.BROKER, unregister.nodeId()));
-    } else if (operation instanceof AdminOperation.RecreatePartitions) {
-      // Its group ids are never valid again, so a delayed request changes nothing.
-      return new Scope(List.of(), List.of());
     } else if (operation instanceof AdminOperation.Rebalance) {
       return new Scope(new Resource(Kind.REBALANCE), anyPartition);
     } else if (operation instanceof AdminOperation.CreateAcls create) {

@@ -30,7 +30,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -98,8 +97,6 @@ final class AdminValidator {
       return reassignPartition(reassign);
     } else if (operation instanceof AdminOperation.AccessOperation access) {
       return List.of(AccessValidator.createChange(metadata.getAccess(), access));
-    } else if (operation instanceof AdminOperation.RecreatePartitions recreate) {
-      return recreatePartitions(recreate.groupIds());
     } else if (operation instanceof DrainBroker drain) {
       return drainBroker(drain);
     } else if (operation instanceof UnregisterBroker unregister) {
@@ -263,14 +260,6 @@ final class AdminValidator {
                   .toList()));
     }
     return changes;
-  }
-
-  private List<Change> recreatePartitions(List<Integer> groupIds) throws Rejection {
-    checkLimit(
-        "partitions ever created",
-        (long) metadata.getUnreservedGroupId() + groupIds.size(),
-        Integer.MAX_VALUE);
-    return PartitionRecreation.createChanges(metadata, Set.copyOf(groupIds));
   }
 
   private List<Change> drainBroker(DrainBroker request) throws Rejection {

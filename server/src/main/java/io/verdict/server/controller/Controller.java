@@ -3,15 +3,12 @@ package io.verdict.server.controller;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.ControllerMessage.AdminRequest;
 import io.verdict.protocol.message.ControllerMessage.BrokerHeartbeat;
 import io.verdict.protocol.message.ControllerMessage.BrokerReachability;
-import io.verdict.protocol.message.ControllerMessage.GetLoggedMetadata;
-import io.verdict.protocol.message.ControllerMessage.LoggedMetadata;
 import io.verdict.protocol.message.ControllerMessage.OrderedAdminRequest;
 import io.verdict.protocol.message.ControllerMessage.PartitionLoads;
 import io.verdict.protocol.message.ControllerMessage.PartitionReports;
@@ -19,13 +16,9 @@ import io.verdict.protocol.message.ControllerMessage.Poll;
 import io.verdict.protocol.message.ControllerMessage.ServiceReport;
 import io.verdict.protocol.message.ControllerMessage.Subscribe;
 import io.verdict.protocol.message.CoordinatorMessage.FindAbandonedDeletions;
-import io.verdict.protocol.message.NodeMessage.ReplicaList;
 import io.verdict.protocol.metadata.ClusterDescription;
-import io.verdict.protocol.metadata.MetadataDelta;
-import io.verdict.protocol.metadata.MetadataImage;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
-import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.raft.LogReader;
 import io.verdict.server.raft.Replica;
@@ -33,7 +26,6 @@ import io.verdict.server.raft.ReplicaHost;
 import io.verdict.server.raft.StateMachine;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MessageDispatcher;
-import io.verdict.server.security.MetadataFilter;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -131,21 +123,12 @@ public final class Controller {
           }
         });
     dispatcher.register(
-        ReplicaList.class,
-        (connection, list) -> {
-          NodeIdentity broker = connection.getPeer().node();
-          if (leader != null && broker != null) {
-            leader.onReplicaList(broker, list);
-          }
-        });
-    dispatcher.register(
         FindAbandonedDeletions.class,
         (connection, query) -> {
           if (leader != null) {
             leader.reportAbandonedDeletions(connection, query);
           }
         });
-    dispatcher.register(GetLoggedMetadata.class, this::sendLoggedMetadata);
     dispatcher.register(PartitionLoads.class, (connection, loads) -> traffic.recordLoads(loads));
     dispatcher.register(
         BrokerReachability.class,
@@ -179,15 +162,6 @@ public final class Controller {
     } else {
       connection.send(MetadataLeader.createNotLeaderResponse(request));
     }
-  }
-
-  private void sendLoggedMetadata(Connection connection, GetLoggedMetadata request) {
-    MetadataImage image = MetadataRecovery.replayLog(state.getImage(), replica);
-    // A recovery covers every topic. Its permission also allows granting any topic's.
-    MetadataDelta visible = MetadataFilter.removeAccessChanges(image.createSnapshot());
-    connection.send(
-        new LoggedMetadata(
-            request.requestId(), ErrorCode.NONE, MetadataDelta.CODEC.encode(visible)));
   }
 
   private void onLivenessChange() {
@@ -236,23 +210,11 @@ public final class Controller {
     public void applyEntry(long index, long term, byte[] payload) {
       MetadataRecord.Entry entry = (MetadataRecord.Entry) MetadataRecord.CODEC.decode(payload);
       long baseVersion = state.getImage().getVersion();
-      boolean wasRecovering = state.isRecovering();
       state.applyEntry(index, entry);
       publisher.publishDelta(baseVersion, entry.delta());
-      if (wasRecovering || state.isRecovering()) {
-        // A subscriber may have the same base version from the lost log, so it needs a snapshot.
-        publisher.discardDeltas();
-      }
       if (leader != null) {
         leader.onEntryApplied(index);
       }
-    }
-
-    @Override
-    public byte[] createRecoveryCommand() {
-      return MetadataRecord.CODEC.encode(
-          MetadataRecovery.createStartEntry(
-              state.getImage(), ownReplica, restore, context.loop().getWallClockMillis()));
     }
 
     @Override

@@ -10,7 +10,6 @@ import io.verdict.protocol.message.ControllerMessage.AdminResponse;
 import io.verdict.protocol.message.ControllerMessage.PartitionReport;
 import io.verdict.protocol.message.CoordinatorMessage.AbandonedDeletions;
 import io.verdict.protocol.message.CoordinatorMessage.FindAbandonedDeletions;
-import io.verdict.protocol.message.NodeMessage.ReplicaList;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.Impairment;
@@ -56,6 +55,10 @@ final class MetadataLeader {
   /** After this many reports in a row from a controller that hears more brokers, it takes over. */
   private static final int HANDOVER_REPORT_COUNT = 5;
 
+  /** Outdated placements would make the brokers delete the replicas that have moved since. */
+  private static final String INCOMPLETE_RECOVERY_ERROR =
+      "Release 0.3 has not completed a recovery of the metadata log. Stop every node, and run `verdict recover`";
+
   private record QueuedRequest(
       Connection connection, AdminRequest request, RequestOrder order, long deadlineNanos) {}
 
@@ -69,7 +72,6 @@ final class MetadataLeader {
   private final LeaderSelector leaderSelector;
   private final ReassignmentPlanner reassignmentPlanner;
   private final TrafficBalancer trafficBalancer;
-  private final ReplicaAdopter adopter;
   private final AdminValidator adminValidator;
   private final AdminConflicts conflicts;
   private final ClusterSettingsPlanner settingsPlanner;
@@ -83,9 +85,6 @@ final class MetadataLeader {
 
   /** The entry that must directly follow the one in flight. */
   private @Nullable PlannedEntry nextEntry;
-
-  /** Null unless the log is being recovered. */
-  private @Nullable MetadataRecovery recovery;
 
   private @Nullable QueuedRequest pendingRequest;
   private long nextScanNanos;
@@ -119,13 +118,13 @@ final class MetadataLeader {
         new LeaderSelector(loop, image, liveness, partitionStates, traffic, config, timing);
     trafficBalancer = new TrafficBalancer(loop, image, liveness, traffic, config);
     reassignmentPlanner = new ReassignmentPlanner(image, liveness, partitionStates, config);
-    adopter = new ReplicaAdopter(loop, image, liveness, partitionStates);
     conflicts = new AdminConflicts(state.getLastRequestVersion());
     adminValidator =
         new AdminValidator(
             image, () -> TimestampedIds.createId(loop.getWallClockMillis(), loop.getRandom()));
-    recovery =
-        state.isRecovering() ? new MetadataRecovery(loop, replica, image, liveness, timing) : null;
+    if (state.isRecovering()) {
+      LOG.error(INCOMPLETE_RECOVERY_ERROR);
+    }
     requestLeaderScan();
   }
 
@@ -150,8 +149,8 @@ final class MetadataLeader {
           queued,
           ErrorCode.INVALID_REQUEST,
           "The request id " + request.requestId() + " is reserved");
-    } else if (recovery != null) {
-      sendResponse(queued, ErrorCode.NO_QUORUM, recovery.describeWait());
+    } else if (state.isRecovering()) {
+      sendResponse(queued, ErrorCode.NO_QUORUM, INCOMPLETE_RECOVERY_ERROR);
     } else if (queue.size() >= MAX_QUEUED_REQUESTS) {
       sendResponse(
           queued, ErrorCode.OVERLOADED, MAX_QUEUED_REQUESTS + " admin requests are queued");
@@ -177,14 +176,6 @@ final class MetadataLeader {
     PartitionMetadata partition = state.getImage().getPartition(groupId);
     TopicMetadata topic = partition == null ? null : state.getImage().getTopic(partition.topicId());
     return topic != null && !deletionBarrier.hasRound(topic.name());
-  }
-
-  void onReplicaList(NodeIdentity broker, ReplicaList list) {
-    if (recovery != null) {
-      recovery.recordReplicas(broker, list);
-    } else {
-      adopter.recordReplicas(broker, list);
-    }
   }
 
   void onPartitionReports(List<PartitionReport> reports) {
@@ -268,10 +259,7 @@ final class MetadataLeader {
     if (leaderScanDue && canAppend()) {
       appendChanges(settingsPlanner.planChanges());
     }
-    if (recovery != null) {
-      if (canAppend()) {
-        continueRecovery(recovery);
-      }
+    if (state.isRecovering()) {
       return;
     }
     if (leaderScanDue && canAppend()) {
@@ -284,8 +272,7 @@ final class MetadataLeader {
     }
     if (reassignmentScanDue && canAppend()) {
       reassignmentScanDue = false;
-      List<Change> changes = new ArrayList<>(reassignmentPlanner.planChanges());
-      changes.addAll(adopter.planChanges());
+      List<Change> changes = reassignmentPlanner.planChanges();
       appendChanges(changes.isEmpty() ? trafficBalancer.planChanges() : changes);
     }
     performQueuedRequests();
@@ -332,17 +319,6 @@ final class MetadataLeader {
             ? state.getImage().getTopic(deletion.name())
             : null;
     return topic == null || deletionBarrier.isMarked(topic) ? null : topic;
-  }
-
-  private void continueRecovery(MetadataRecovery current) {
-    List<Change> corrections = current.planChanges();
-    if (!corrections.isEmpty()) {
-      LOG.info("Ending the recovery of the metadata log: every broker has listed its replicas");
-      List<Change> changes = listBrokerChanges();
-      changes.addAll(corrections);
-      appendEntry(new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong()), changes);
-      recovery = null;
-    }
   }
 
   /** A backlogged or full disk refuses admin requests, but must not prevent a failover. */
@@ -446,9 +422,9 @@ final class MetadataLeader {
   }
 
   /**
-   * Only a later entry proves to a {@link MetadataRecovery} that an entry was committed. So a
-   * creation follows the reservation of its group ids, which no other leader can then have issued,
-   * and a deletion precedes an empty entry.
+   * Only a later entry proves to a recovery that an entry was committed. So a creation follows the
+   * reservation of its group ids, which no other leader can then have issued, and a deletion
+   * precedes an empty entry.
    */
   private void appendOperation(List<Change> changes, QueuedRequest queued) {
     MetadataImage image = state.getImage();

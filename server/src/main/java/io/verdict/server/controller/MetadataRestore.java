@@ -9,7 +9,6 @@ import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.server.raft.Replica;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -19,6 +18,9 @@ import java.util.List;
  * @param lastTerm the last term in the backup's metadata log; every later leader has a higher one
  */
 public record MetadataRestore(long backupWallClockMillis, long lastTerm) {
+  /** Exceeds the group ids that only a lost broker, or only a client, has seen. */
+  public static final int SKIPPED_GROUP_ID_COUNT = 100_000;
+
   /** Limits the effect of a wrong clock. */
   private static final long MAX_AGE_SECONDS = Duration.ofDays(365).toSeconds();
 
@@ -27,24 +29,12 @@ public record MetadataRestore(long backupWallClockMillis, long lastTerm) {
 
   /** Returns no changes once the metadata has an entry from after the restore. */
   List<Change> planChanges(ClusterMetadata metadata, Replica replica, long wallClockMillis) {
-    if (isApplied(metadata, replica)) {
-      return List.of();
-    }
-    List<Change> changes = new ArrayList<>(planEpochChanges(metadata, replica, wallClockMillis));
-    changes.add(
-        new SetNextGroupId(
-            skipValues(
-                metadata.getUnreservedGroupId(),
-                RecoveryPlanner.SKIPPED_GROUP_ID_COUNT,
-                wallClockMillis)));
-    return changes;
+    return replica.getMaxEntryTerm(metadata.getVersion()) > lastTerm
+        ? List.of()
+        : planSkips(metadata, wallClockMillis);
   }
 
-  /** The part for an entry that starts a recovery, which skips group ids only at its end. */
-  List<Change> planEpochChanges(ClusterMetadata metadata, Replica replica, long wallClockMillis) {
-    if (isApplied(metadata, replica)) {
-      return List.of();
-    }
+  public List<Change> planSkips(ClusterMetadata metadata, long wallClockMillis) {
     PartitionChanges partitions = new PartitionChanges();
     for (PartitionMetadata partition : metadata.getPartitions()) {
       partitions.setLeader(
@@ -54,11 +44,11 @@ public record MetadataRestore(long backupWallClockMillis, long lastTerm) {
           skipValues(
               partition.leaderEpoch(), PartitionMetadata.MIN_RESTORE_EPOCH_COUNT, wallClockMillis));
     }
-    return partitions.toChanges();
-  }
-
-  private boolean isApplied(ClusterMetadata metadata, Replica replica) {
-    return replica.getMaxEntryTerm(metadata.getVersion()) > lastTerm;
+    List<Change> changes = partitions.toChanges();
+    changes.add(
+        new SetNextGroupId(
+            skipValues(metadata.getUnreservedGroupId(), SKIPPED_GROUP_ID_COUNT, wallClockMillis)));
+    return changes;
   }
 
   /** Skipping one more value per second also passes an earlier restore of the same backup. */

@@ -11,7 +11,9 @@ final class MetadataState {
   /** An admin request is recognized as a retry until this many later ones have been performed. */
   private static final int RECENT_REQUEST_COUNT = 4_096;
 
-  /** The high half of the request id of an entry that starts a recovery: "RECOVERY" in ASCII. */
+  /**
+   * The high half of the request id with which release 0.3 started a recovery: "RECOVERY" in ASCII.
+   */
   private static final long RECOVERY_ID_PREFIX = 0x5245434F56455259L;
 
   private final MetadataImage image = new MetadataImage();
@@ -20,16 +22,13 @@ final class MetadataState {
   private long lastRequestVersion;
   private boolean recovering;
 
-  static UUID createRecoveryRequestId(long term) {
-    return new UUID(RECOVERY_ID_PREFIX, term);
-  }
-
   static boolean isRecoveryRequestId(UUID requestId) {
     return requestId.getMostSignificantBits() == RECOVERY_ID_PREFIX;
   }
 
   /**
-   * Returns whether the latest request started a {@link MetadataRecovery}. The next one ends it.
+   * Returns whether release 0.3 has started a recovery, and no later request has ended it. The
+   * placements may then be older than the replicas.
    */
   boolean isRecovering() {
     return recovering;

@@ -14,6 +14,7 @@ import io.verdict.server.runtime.LoopContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the entries with which a shard's leader declares that entries may be lost. */
 record LossDeclarer(LoopContext context, Replica replica, LossPolicy policy) {
@@ -31,12 +32,20 @@ record LossDeclarer(LoopContext context, Replica replica, LossPolicy policy) {
             .noneMatch(loss -> point.isDeclaredBy(groupId, loss.term(), loss.wallClockMillis()));
   }
 
-  /** Returns the first entry of a term, which commits entries that may have been overwritten. */
-  byte[] createCommand(ShardState state) {
-    return createCommand(state, UnappliedTail.readTail(replica, state).createWithholding());
+  /**
+   * Returns the first entry after a restore, which commits entries that may have been overwritten.
+   */
+  byte[] createRestoreCommand(ShardState state) {
+    return createCommand(
+        state,
+        UnappliedTail.readTail(replica, state).createWithholding(),
+        Objects.requireNonNull(policy.restorePoint()).settlements().get(replica.getGroupId()));
   }
 
-  byte[] createCommand(ShardState state, StateRecord.WithholdOutcomes withholding) {
+  byte[] createCommand(
+      ShardState state,
+      StateRecord.WithholdOutcomes withholding,
+      StateRecord.@Nullable SettleTransactions settlement) {
     long logTimeMillis = UnappliedTail.readTail(replica, state).logTimeMillis();
     int version = selectVersion(state);
     if (version < Versions.V2) {
@@ -51,6 +60,9 @@ record LossDeclarer(LoopContext context, Replica replica, LossPolicy policy) {
     records.add(new StateRecord.DeclareLoss(replica.getTerm(), wallClockMillis));
     if (version >= Versions.V3) {
       records.add(withholding);
+    }
+    if (version >= Versions.V4 && settlement != null) {
+      records.add(settlement);
     }
     return DataLossHistory.createLossEntry(logTimeMillis, records, context.loop().getRandom())
         .encodePayload();

@@ -16,6 +16,7 @@ import io.verdict.server.coordinator.decision.DecisionReadServer;
 import io.verdict.server.coordinator.decision.DecisionResponder;
 import io.verdict.server.coordinator.decision.DeferralMarker;
 import io.verdict.server.coordinator.decision.OrphanedTransactions;
+import io.verdict.server.coordinator.decision.Requester;
 import io.verdict.server.coordinator.decision.TransactionRequest;
 import io.verdict.server.coordinator.format.ProducerEpoch;
 import io.verdict.server.coordinator.format.StateLogEntry;
@@ -100,6 +101,11 @@ final class Shard implements StateMachine {
   }
 
   void handleRequest(TransactionRequest request) {
+    Decision settled = state.getSettledOutcomes().findDecision(request.id());
+    if (settled != null && request.requester() instanceof Requester.Partition partition) {
+      partition.sendDecision(request.id(), settled, getLogTimeMillis());
+      return;
+    }
     if (leader != null) {
       leader.transactions().handleRequest(request);
       return;
@@ -142,7 +148,8 @@ final class Shard implements StateMachine {
       onLeadershipLost();
       declarationIndex =
           replica.appendEntry(
-              lossDeclarer.createCommand(state, start.createWithholding(replica.getLastIndex())));
+              lossDeclarer.createCommand(
+                  state, start.createWithholding(replica.getLastIndex()), /* settlement= */ null));
     } else {
       connection.send(
           new LossMessage.RollbackHandled(report.shard(), report.run().incarnationId()));
@@ -150,7 +157,10 @@ final class Shard implements StateMachine {
   }
 
   void serveDecisionRead(Connection connection, DecisionRead request) {
-    decisionReadServer.serveDecisionRead(connection, request, state);
+    // The declaration may withdraw the commits that precede it.
+    if (!lossDeclarer.isRestoreUndeclared(state)) {
+      decisionReadServer.serveDecisionRead(connection, request, state);
+    }
   }
 
   /** Returns whether {@code request} is held, to run again once this replica serves or fails to. */
@@ -230,15 +240,10 @@ final class Shard implements StateMachine {
   }
 
   @Override
-  public byte[] createRecoveryCommand() {
-    return lossDeclarer.createCommand(state);
-  }
-
-  @Override
   public byte @Nullable [] createFirstCommand() {
     return lossDeclarer.isRestoreUndeclared(state)
             && lossDeclarer.selectVersion(state) >= Versions.V2
-        ? lossDeclarer.createCommand(state)
+        ? lossDeclarer.createRestoreCommand(state)
         : null;
   }
 

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Set;
 
 /** The runs of all nodes that precede the backup from which a data directory was restored. */
-record BackupRuns(List<Long> incarnationIds) {
-  static final RecordFile<BackupRuns> FILE =
+public record BackupRuns(List<Long> incarnationIds) {
+  public static final RecordFile<BackupRuns> FILE =
       new RecordFile<>("backup-runs", Codec.of(BackupRuns.class));
 
   static Set<Long> readIncarnationIds(Disk disk) throws IOException {

@@ -1,5 +1,6 @@
 package io.verdict.server.identity;
 
+import io.verdict.protocol.message.LossMessage.Generation;
 import io.verdict.protocol.message.NodeMessage.Evidence;
 import io.verdict.protocol.message.NodeMessage.Founding;
 import io.verdict.protocol.net.NodeIdentity;
@@ -27,7 +28,7 @@ public final class DataDirectory {
 
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
   private static final String CHECKPOINT_DIRECTORY = "checkpoint";
-  static final List<String> LOG_DIRECTORIES =
+  public static final List<String> LOG_DIRECTORIES =
       List.of("wal", CHECKPOINT_DIRECTORY, "segments", STATE_DIRECTORY);
 
   private final Disk disk;
@@ -42,6 +43,8 @@ public final class DataDirectory {
   private volatile boolean isClusterRestored;
   private volatile DirectoryIdentity identity;
   private volatile NodeStorage storage;
+  private volatile Generation generation;
+  private volatile @Nullable StagedRecovery stagedRecovery;
 
   /** Recovers the logs in the directory. */
   @FunctionalInterface
@@ -77,9 +80,58 @@ public final class DataDirectory {
         storedIdentity != null
             ? storedIdentity
             : new DirectoryIdentity(nodeId, createDirectoryId(), null, Map.of(), true);
+    StagedRecovery staged = StagedRecovery.FILE.readOptionalRecord(disk);
+    if (staged != null && (staged.isActivating(disk) || identity.founding() == null)) {
+      staged.activateRecovery(disk, hasInspectedLogs(staged));
+      staged = null;
+    }
+    stagedRecovery = staged;
+    generation = staged != null ? staged.generation() : GenerationFile.readGeneration(disk);
     storage = recoverStorage();
-    restoreMarker =
-        disk.exists(RestoreMarker.FILE.path()) ? RestoreMarker.FILE.readRequiredRecord(disk) : null;
+    if (staged != null
+        && hasInspectedLogs(staged)
+        && staged.walPosition() != storage.getRecoveredWalPosition()) {
+      throw new IOException(
+          "The logs have changed since `verdict recover` inspected them. Plan the recovery again, or run `verdict recover cancel`");
+    }
+    restoreMarker = RestoreMarker.FILE.readOptionalRecord(disk);
+  }
+
+  /** Returns null until the node has founded or joined a cluster. A staged recovery counts. */
+  public @Nullable Generation getGeneration() {
+    return identity.founding() == null ? null : generation;
+  }
+
+  public boolean hasStagedRecovery() {
+    return stagedRecovery != null;
+  }
+
+  /** Applies the staged recovery, if there is one. The node must not have used its storage yet. */
+  public void activateStagedRecovery() throws IOException {
+    StagedRecovery staged = stagedRecovery;
+    if (staged != null) {
+      LOG.warn(
+          "Starting generation {}, which changes {} logs",
+          Long.toHexString(staged.generation().id()),
+          staged.edits().size());
+      storage.close();
+      staged.activateRecovery(disk, hasInspectedLogs(staged));
+      storage = recoverStorage();
+      stagedRecovery = null;
+    }
+  }
+
+  private boolean hasInspectedLogs(StagedRecovery staged) {
+    return staged.directoryId() == identity.directoryId() && !identity.suspect();
+  }
+
+  /** Returns whether a recovery has continued this directory's history in {@code other}. */
+  public boolean isSupersededBy(Generation other) {
+    // A restore returns to an earlier generation. Only a run after that restore then identifies it.
+    return other.ancestorIds().contains(generation.id())
+        && (getRestoreMarker() == null
+            || other.lastIncarnationIds().stream()
+                .anyMatch(id -> containsPosition(new Evidence(id, 0)) && !isBackupRun(id)));
   }
 
   public NodeStorage getStorage() {
@@ -121,19 +173,19 @@ public final class DataDirectory {
   /**
    * Returns whether this node was restored, or one that answered at this start knew of a restore.
    */
-  boolean isClusterRestored() {
+  public boolean isClusterRestored() {
     return isClusterRestored;
   }
 
-  void markClusterRestored() {
+  public void markClusterRestored() {
     isClusterRestored = true;
   }
 
-  boolean hasJoinedAfter(NodeIdentity node) {
+  public boolean hasJoinedAfter(NodeIdentity node) {
     return earlierDirectoryIds.contains(node.directoryId());
   }
 
-  void storeEarlierDirectories(List<Long> directoryIds) throws IOException {
+  public void storeEarlierDirectories(List<Long> directoryIds) throws IOException {
     Set<Long> allIds = new TreeSet<>(directoryIds);
     allIds.addAll(earlierDirectoryIds);
     try {
@@ -143,17 +195,17 @@ public final class DataDirectory {
     }
   }
 
-  List<Long> listExcludedRuns() {
+  public List<Long> listExcludedRuns() {
     return List.copyOf(excludedIncarnationIds);
   }
 
-  void excludeRun(long otherIncarnationId) {
+  public void excludeRun(long otherIncarnationId) {
     excludedIncarnationIds.add(otherIncarnationId);
     excludedIncarnationIds.add(NodeIdentity.invalidateIncarnationId(otherIncarnationId));
   }
 
   /** A run that has connected to this node belongs to its cluster, unless it precedes a backup. */
-  void admitRun(long otherIncarnationId) {
+  public void admitRun(long otherIncarnationId) {
     if (!isBackupRun(otherIncarnationId) && excludedIncarnationIds.remove(otherIncarnationId)) {
       excludedIncarnationIds.remove(NodeIdentity.invalidateIncarnationId(otherIncarnationId));
     }
@@ -165,13 +217,13 @@ public final class DataDirectory {
   }
 
   /** Returns whether this directory is a copy from before one of its own runs. */
-  boolean hasLostRun(long otherIncarnationId) {
+  public boolean hasLostRun(long otherIncarnationId) {
     return incarnationKey.hasSigned(otherIncarnationId)
         && !containsPosition(new Evidence(otherIncarnationId, 0));
   }
 
   /** Records that the shards have declared the loss of a run, so that it causes no second one. */
-  synchronized void recordLostRun(long lostIncarnationId) throws IOException {
+  public synchronized void recordLostRun(long lostIncarnationId) throws IOException {
     if (hasLostRun(lostIncarnationId)) {
       try {
         writeIdentity(identity.addLostRuns(Set.of(lostIncarnationId)));
@@ -181,7 +233,7 @@ public final class DataDirectory {
     }
   }
 
-  boolean containsPosition(Evidence evidence) {
+  public boolean containsPosition(Evidence evidence) {
     return identity.containsPosition(evidence);
   }
 
@@ -189,14 +241,16 @@ public final class DataDirectory {
    * Returns whether a restore separates this directory from the run that {@code evidence} names.
    * That shows a conflict, but not which of the two nodes has the abandoned history.
    */
-  boolean isOfOtherHistory(Evidence evidence) {
+  public boolean isOfOtherHistory(Evidence evidence) {
     // A copy from before the key existed cannot have signed the runs that it lacks.
     return !containsPosition(evidence)
         && !incarnationKey.hasSigned(evidence.incarnationId())
         && (getRestoreMarker() != null || identity.hasLatestWritesFrom(incarnationKey::hasSigned));
   }
 
-  void joinCluster(Founding founding) throws IOException {
+  public void joinCluster(Founding founding, Generation joinedGeneration) throws IOException {
+    GenerationFile.writeGeneration(disk, joinedGeneration);
+    generation = joinedGeneration;
     writeIdentity(identity.joinCluster(founding));
   }
 
@@ -206,7 +260,7 @@ public final class DataDirectory {
   }
 
   /** Sets the logs aside and continues, empty, under a new directory id. */
-  void becomeNewMember() throws IOException {
+  public void becomeNewMember() throws IOException {
     markSuspect();
     storage.close();
     storage = recoverStorage();
@@ -216,7 +270,7 @@ public final class DataDirectory {
    * Gives up this directory's votes, and keeps its logs. If it is an undetected old copy, a witness
    * that returns later then cannot discard what it stores from now on.
    */
-  void renewDirectoryId() throws IOException {
+  public void renewDirectoryId() throws IOException {
     writeIdentity(identity.withDirectoryId(createDirectoryId()));
   }
 
@@ -226,7 +280,7 @@ public final class DataDirectory {
       markSuspect();
     }
     if (identity.suspect()) {
-      setLogsAside();
+      archiveLogs();
     }
     NodeStorage recoveredStorage;
     try {
@@ -234,7 +288,7 @@ public final class DataDirectory {
     } catch (CorruptStorageException exception) {
       LOG.error("The logs are corrupt: {}", exception.getMessage());
       markSuspect();
-      setLogsAside();
+      archiveLogs();
       recoveredStorage = storageOpener.openStorage();
     }
     writeIdentity(identity.startRun(incarnationId, recoveredStorage.getRecoveredWalPosition()));
@@ -242,7 +296,7 @@ public final class DataDirectory {
   }
 
   /** Repeatable after a crash, because the identity stays suspect until every move is durable. */
-  private void setLogsAside() throws IOException {
+  private void archiveLogs() throws IOException {
     String target = "suspect-" + Long.toHexString(identity.directoryId());
     for (String name : LOG_DIRECTORIES) {
       if (disk.exists(name)) {

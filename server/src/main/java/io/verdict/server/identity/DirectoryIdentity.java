@@ -19,19 +19,19 @@ import org.jspecify.annotations.Nullable;
  *     for a run whose end has not been recovered yet
  * @param suspect whether the logs are known to be old or corrupt, and must be set aside
  */
-record DirectoryIdentity(
+public record DirectoryIdentity(
     int nodeId,
     long directoryId,
     @Nullable Founding founding,
     Map<Long, Long> endPositions,
     boolean suspect) {
-  static final RecordFile<DirectoryIdentity> FILE =
+  public static final RecordFile<DirectoryIdentity> FILE =
       new RecordFile<>("identity", Codec.of(DirectoryIdentity.class));
 
   private static final long RUNNING = Long.MAX_VALUE;
 
   /** Returns whether this directory holds everything that {@code evidence} saw of it. */
-  boolean containsPosition(Evidence evidence) {
+  public boolean containsPosition(Evidence evidence) {
     return evidence.position() <= endPositions.getOrDefault(evidence.incarnationId(), -1L);
   }
 
@@ -52,7 +52,7 @@ record DirectoryIdentity(
         .orElse(-1);
   }
 
-  DirectoryIdentity endRun(long recoveredPosition) {
+  public DirectoryIdentity endRun(long recoveredPosition) {
     Map<Long, Long> positions = new LinkedHashMap<>(endPositions);
     positions.replaceAll((id, position) -> position == RUNNING ? recoveredPosition : position);
     return new DirectoryIdentity(nodeId, directoryId, founding, positions, suspect);

@@ -13,8 +13,8 @@ import java.util.stream.LongStream;
  * shares it, and a backup does not. So an unknown id with a valid signature proves a rollback that
  * was no restore, and nobody else can make up such an id.
  */
-record IncarnationKey(long lowBits, long highBits) {
-  static final RecordFile<IncarnationKey> FILE =
+public record IncarnationKey(long lowBits, long highBits) {
+  public static final RecordFile<IncarnationKey> FILE =
       new RecordFile<>("incarnation-key", Codec.of(IncarnationKey.class));
 
   private static final long SIGNATURE_MASK = (1L << 40) - 1;

@@ -10,16 +10,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A small file that is replaced atomically: format version, one record, CRC32C of both. */
-record RecordFile<T>(String path, Codec<T> codec) {
+public record RecordFile<T>(String path, Codec<T> codec) {
   private static final Logger LOG = LoggerFactory.getLogger(RecordFile.class);
   private static final int FORMAT_VERSION = 1;
   private static final int OVERHEAD_BYTES = 2 * Integer.BYTES;
 
-  RecordFile<T> withPath(String otherPath) {
+  public RecordFile<T> withPath(String otherPath) {
     return new RecordFile<>(otherPath, codec);
   }
 
-  T readRequiredRecord(Disk disk) throws IOException {
+  public T readRequiredRecord(Disk disk) throws IOException {
     T value = readRecord(disk);
     if (value == null) {
       throw new IOException("File '%s' is missing or corrupt".formatted(path));
@@ -27,8 +27,18 @@ record RecordFile<T>(String path, Codec<T> codec) {
     return value;
   }
 
+  /** Returns null if the file is absent, and throws if it is corrupt. */
+  public @Nullable T readOptionalRecord(Disk disk) throws IOException {
+    return disk.exists(path) ? readRequiredRecord(disk) : null;
+  }
+
+  public void deleteRecord(Disk disk) throws IOException {
+    disk.delete(path);
+    disk.syncDirectory("");
+  }
+
   /** Returns null if the file is absent or corrupt. */
-  @Nullable T readRecord(Disk disk) throws IOException {
+  public @Nullable T readRecord(Disk disk) throws IOException {
     if (!disk.exists(path)) {
       return null;
     }
@@ -41,7 +51,7 @@ record RecordFile<T>(String path, Codec<T> codec) {
   }
 
   /** Returns null if {@code buffer}, which holds the whole file, is corrupt. */
-  @Nullable T decodeRecord(ByteBuffer buffer) throws IOException {
+  public @Nullable T decodeRecord(ByteBuffer buffer) throws IOException {
     int checksumOffset = buffer.capacity() - Integer.BYTES;
     if (buffer.capacity() < OVERHEAD_BYTES
         || buffer.getInt(checksumOffset) != computeChecksum(buffer, checksumOffset)) {
@@ -58,7 +68,7 @@ record RecordFile<T>(String path, Codec<T> codec) {
     return codec.decode(body);
   }
 
-  void writeRecord(Disk disk, T value) throws IOException {
+  public void writeRecord(Disk disk, T value) throws IOException {
     byte[] body = codec.encode(value);
     ByteBuffer buffer = ByteBuffer.allocate(body.length + OVERHEAD_BYTES);
     buffer.putInt(FORMAT_VERSION).put(body).putInt(computeChecksum(buffer, buffer.position()));

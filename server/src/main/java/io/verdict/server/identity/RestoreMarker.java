@@ -17,8 +17,12 @@ import java.util.TreeMap;
  */
 public record RestoreMarker(
     long directoryId, long backupWallClockMillis, Map<Integer, Long> lastTerms) {
-  static final RecordFile<RestoreMarker> FILE =
+  public static final RecordFile<RestoreMarker> FILE =
       new RecordFile<>("restored", Codec.of(RestoreMarker.class));
+
+  public long getLastTerm(int groupId) {
+    return lastTerms.getOrDefault(groupId, 0L);
+  }
 
   /** Adds the marker to {@code copy}, a copy of a stopped node's data directory. */
   public static void markCopy(Disk copy, long wallClockMillis) throws IOException {

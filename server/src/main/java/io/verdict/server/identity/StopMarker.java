@@ -7,12 +7,12 @@ import java.io.IOException;
 /**
  * The last run that stopped on request. A copy of a later, running node cannot name its own run.
  */
-record StopMarker(long incarnationId) {
-  static final RecordFile<StopMarker> FILE =
+public record StopMarker(long incarnationId) {
+  public static final RecordFile<StopMarker> FILE =
       new RecordFile<>("stopped", Codec.of(StopMarker.class));
 
   /** Returns whether the last run in {@code disk} is known to have ended. */
-  static boolean isStopped(Disk disk) throws IOException {
+  public static boolean isStopped(Disk disk) throws IOException {
     StopMarker marker = FILE.readRecord(disk);
     DirectoryIdentity identity = DirectoryIdentity.FILE.readRecord(disk);
     return marker != null && identity != null && identity.isLastRun(marker.incarnationId());

@@ -1,7 +1,4 @@
-/**
- * Establishes who a node is before it serves: cluster founding, and detection of an empty or old
- * disk.
- */
+/** A data directory, and the files that record its identity and history. */
 @NullMarked
 package io.verdict.server.identity;
 

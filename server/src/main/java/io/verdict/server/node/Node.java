@@ -24,14 +24,11 @@ import io.verdict.server.controller.ServiceReporter;
 import io.verdict.server.coordinator.Coordinator;
 import io.verdict.server.coordinator.LossPolicy;
 import io.verdict.server.coordinator.RestorePoint;
+import io.verdict.server.coordinator.format.StateRecord;
 import io.verdict.server.gateway.Gateway;
 import io.verdict.server.identity.DataDirectory;
 import io.verdict.server.identity.ForeignNodes;
 import io.verdict.server.identity.RestoreMarker;
-import io.verdict.server.identity.RollbackReporter;
-import io.verdict.server.identity.StartupCheck;
-import io.verdict.server.identity.Witness;
-import io.verdict.server.identity.WitnessStore;
 import io.verdict.server.kafka.KafkaNode;
 import io.verdict.server.kafka.group.GroupNode;
 import io.verdict.server.node.NodeConfig.Role;
@@ -39,6 +36,11 @@ import io.verdict.server.partition.Broker;
 import io.verdict.server.partition.BrokerNode;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.raft.core.RaftHost;
+import io.verdict.server.recovery.backup.RestoreSettlements;
+import io.verdict.server.recovery.fence.GenerationFence;
+import io.verdict.server.recovery.rollback.PositionStore;
+import io.verdict.server.recovery.rollback.RollbackDetector;
+import io.verdict.server.recovery.rollback.RollbackReporter;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.LoopMetrics;
 import io.verdict.server.runtime.LoopWatchdog;
@@ -47,13 +49,16 @@ import io.verdict.server.runtime.NodeMemory;
 import io.verdict.server.security.AccessPolicy;
 import io.verdict.server.security.Authorizer;
 import io.verdict.server.security.MessageGuard;
+import io.verdict.server.startup.StartupCheck;
 import io.verdict.server.wal.NodeStorage;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,9 +74,11 @@ public final class Node {
   private final List<EventLoop> loops;
   private final LoopWatchdog loopWatchdog;
   private final DataDirectory directory;
-  private final WitnessStore witnesses;
+  private final PositionStore positions;
   private final ForeignNodes foreignNodes;
   private final Worker identityWorker;
+  private final List<GenerationFence> fences;
+  private final Map<Integer, StateRecord.SettleTransactions> restoreSettlements;
   private final LeadershipRegistry leaderships;
   private final NodeMemory memory;
   private final BrokerNode brokerNode;
@@ -104,10 +111,15 @@ public final class Node {
             () ->
                 NodeStorage.open(
                     environment.disk(), environment.workers(), loops, components.storage()));
-    witnesses =
-        new WitnessStore(
+    positions =
+        new PositionStore(
             environment.disk(), config.nodeId(), config.advertisedListener(), config.controllers());
     identityWorker = environment.workers().createWorker("identity");
+    fences =
+        Stream.generate(() -> new GenerationFence(directory, identityWorker))
+            .limit(loops.size())
+            .toList();
+    restoreSettlements = RestoreSettlements.readSettlements(environment.disk());
     memory = new NodeMemory(components.memory());
     brokerNode = new BrokerNode(loops.size(), components.broker(), memory, environment.workers());
     kafkaNode = new KafkaNode(loops.size(), memory);
@@ -152,7 +164,7 @@ public final class Node {
    */
   boolean isBrokerExcluded(BrokerMetadata registered) {
     return directory.isExcludedRun(registered.incarnationId())
-        || witnesses.isFormerRegistration(registered);
+        || positions.isFormerRegistration(registered);
   }
 
   /** Records that the process is about to exit. It blocks. */
@@ -166,7 +178,7 @@ public final class Node {
         new StartupCheck(
             loops.get(0),
             directory,
-            witnesses,
+            positions,
             identityWorker,
             config.controllers(),
             config.shardCount(),
@@ -180,7 +192,7 @@ public final class Node {
               NodeLoop nodeLoop = nodeLoops.get(loopIndex);
               return nodeLoop == null
                   ? check.createHandler(loopIndex)
-                  : nodeLoop.context().dispatcher();
+                  : fences.get(loopIndex).wrapHandler(nodeLoop.context().dispatcher());
             });
     loops.get(0).execute(() -> check.start(this::startLoops));
   }
@@ -240,7 +252,8 @@ public final class Node {
     return marker == null
         ? new LossPolicy(null, maxVersion)
         : new LossPolicy(
-            new RestorePoint(marker.backupWallClockMillis(), marker.lastTerms()),
+            new RestorePoint(
+                marker.backupWallClockMillis(), marker.lastTerms(), restoreSettlements),
             Math.max(maxVersion, Versions.V2));
   }
 
@@ -250,8 +263,9 @@ public final class Node {
     ClusterDescription description =
         new ClusterDescription(founding.clusterId(), founding.shardCount(), config.controllers());
     MessageDispatcher dispatcher = new MessageDispatcher();
+    GenerationFence fence = fences.get(loopIndex);
     ClusterClient cluster =
-        ClusterClient.startNodeView(loop, description, dispatcher, config.timing());
+        ClusterClient.startNodeView(fence.wrapLoop(loop), description, dispatcher, config.timing());
     cluster.excludeBrokers(this::isBrokerExcluded);
     Authorizer authorizer =
         new Authorizer(accessPolicy, cluster.getMetadata(), cluster::isMetadataCaughtUp);
@@ -274,14 +288,15 @@ public final class Node {
     acceptTunnels(context, cluster);
     LoopQueries loopQueries = new LoopQueries(context, () -> servingLoops.getNow(List.of()));
     new NodeRequests(context, loopQueries, environment.cpuNanos()).registerHandlers();
-    Witness witness =
-        new Witness(context, directory, witnesses, identityWorker, config.advertisedListener());
+    RollbackDetector rollbackDetector =
+        new RollbackDetector(
+            context, directory, positions, identityWorker, config.advertisedListener());
     new RollbackReporter(context, directory, identityWorker, founding.shardCount());
     LogStore logStore = directory.getStorage().getLogStore(loopIndex);
     new HealthRequests(loopQueries, logStore, foreignNodes).registerHandlers();
-    RaftHost raft = new RaftHost(context, logStore, witness, components.raft());
+    RaftHost raft = new RaftHost(context, logStore, rollbackDetector, components.raft());
 
-    raft.setLostDirectoryListener(witness::retireDirectory);
+    fence.setConflictListener(rollbackDetector::recordConflict);
     raft.setOtherLoopStallSource(() -> loopWatchdog.getStallNanos(loopIndex));
     raft.setTargetAgreement(new ControllerAgreement(context)::hasSameControllers);
     Controller controller = null;
@@ -318,8 +333,7 @@ public final class Node {
     if (controller != null && marker != null) {
       controller.setRestore(
           new MetadataRestore(
-              marker.backupWallClockMillis(),
-              marker.lastTerms().getOrDefault(GroupIds.METADATA, 0L)));
+              marker.backupWallClockMillis(), marker.getLastTerm(GroupIds.METADATA)));
     }
     Broker broker = null;
     BrokerRegistration registration = null;

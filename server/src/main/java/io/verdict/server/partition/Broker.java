@@ -11,7 +11,6 @@ import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.message.DecisionReadMessage.DecisionReadResult;
-import io.verdict.protocol.message.NodeMessage.RecoverListedGroups;
 import io.verdict.protocol.message.TraceMessage.Stage;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
@@ -44,7 +43,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -287,7 +285,8 @@ public final class Broker {
         && partition != null
         && metadata.isGroupUnlocated(groupId)
         && partition.getReplica().getLastIndex() > 0) {
-      return; // It may be the only copy. The metadata leader will place it.
+      return; // It may be the only copy, which a recovery of release 0.3 missed. The next one
+      // places it.
     }
     if (placement == null) {
       if (groupId < metadata.getNextGroupId()) {
@@ -354,20 +353,6 @@ public final class Broker {
     long lastTerm = replica.getMaxEntryTerm(replica.getLastIndex());
     return replica.getLastIndex() > 0
         && placement.leaderEpoch() - lastTerm >= Limits.SKIPPED_EPOCH_COUNT / 2;
-  }
-
-  /** Archives the incomplete replicas without which {@code listed} continues their groups. */
-  public void archiveIncompleteReplicas(RecoverListedGroups listed) {
-    int nodeId = loopContext.identity().nodeId();
-    for (Partition partition : getPartitions()) {
-      Map<Integer, Long> generations =
-          listed.generationsByGroupId().getOrDefault(partition.getGroupId(), Map.of());
-      if (generations.getOrDefault(nodeId, 0L) == RecoverListedGroups.ARCHIVED_GENERATION
-          && partition.findMissingOffset() >= 0) {
-        archivePartition(partition);
-      }
-    }
-    maintenanceQueue.removeIf(Partition::isDeleted);
   }
 
   private void archivePartition(Partition partition) {

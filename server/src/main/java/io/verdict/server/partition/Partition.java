@@ -14,6 +14,7 @@ import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.compaction.CompactedLog;
 import io.verdict.server.partition.compaction.PartitionCleaner;
+import io.verdict.server.partition.log.CompactedCopy;
 import io.verdict.server.partition.log.ControlEntry;
 import io.verdict.server.partition.log.EpochOffset;
 import io.verdict.server.partition.log.OffsetGaps;
@@ -152,63 +153,23 @@ public final class Partition {
         : snapshot;
   }
 
-  /** Returns whether chunks follow an installed snapshot, and no recovery has given them up. */
-  private boolean hasSourceChunks(CompactedLog log) {
-    long endOffset = sourceOffsets.compactedEndOffset();
-    return log.getStartOffset() < endOffset && !state.gaps.hasGapEndingAbove(endOffset);
-  }
-
-  /** See {@link StateMachine#findMissingOffset}. */
+  /**
+   * See {@link StateMachine#findMissingOffset}. After a restart, the last entries may be unapplied.
+   */
   public long findMissingOffset() {
-    return findMissingOffsetIn(replayUnappliedEntries().compactedLog());
-  }
-
-  /** See {@link StateMachine#findCompleteEndOffset}. */
-  private long findCompleteEndOffset() {
-    LoggedState logged = replayUnappliedEntries();
-    long missingOffset = findMissingOffsetIn(logged.compactedLog());
-    if (missingOffset < 0) {
-      return logged.endOffset();
-    }
-    // A missing prefix may have been deleted without an entry: by retention before the topic was
-    // compacted. Only a chunk, here or on the snapshot's source, proves a partial copy.
-    CompactedLog log = logged.compactedLog();
-    return missingOffset > log.getStartOffset() || hasSourceChunks(log) ? missingOffset : -1;
-  }
-
-  private record LoggedState(CompactedLog compactedLog, long endOffset) {}
-
-  /** After a restart, the entries that complete this replica may not be applied yet. */
-  private LoggedState replayUnappliedEntries() {
-    long endOffset = state.getNextOffset();
-    CompactedLog log = new CompactedLog(state.compactedLog.toStoredForm(), 0);
+    CompactedCopy copy =
+        new CompactedCopy(state.compactedLog.toStoredForm(), state.gaps, sourceOffsets);
     for (long index = replica.getAppliedIndex() + 1; index <= replica.getLastIndex(); index++) {
       LogEntry entry = Objects.requireNonNull(replica.getLogReader().getCachedEntry(index));
-      if (entry.type() == LogEntry.Type.COMMAND && ControlEntry.isControlEntry(entry.payload())) {
-        ControlEntry control = ControlEntry.decodeEntry(entry.payload());
-        if (control instanceof ControlEntry.CompactedRecords chunk) {
-          log.applyChunk(chunk, 0);
-        } else if (control instanceof ControlEntry.DeleteRecords deletion) {
-          log.applyDeletion(deletion, 0);
-        }
-      } else if (entry.type() == LogEntry.Type.COMMAND) {
-        endOffset = Math.max(endOffset, new WriteEntry(entry.payload()).getEndOffset());
+      if (entry.type() == LogEntry.Type.COMMAND) {
+        copy.applyCommand(entry.payload());
       }
     }
-    log.applyDeletion(new ControlEntry.DeleteRecords(getSourceStartOffset(), 0), 0);
-    return new LoggedState(log, endOffset);
-  }
-
-  private long findMissingOffsetIn(CompactedLog log) {
+    CompactedCopy.MissingOffset missing =
+        copy.findMissingOffset(replica.getLogReader().getBaseIndex(), getFirstWriteOffset());
     TopicConfig config = context.findTopicConfig(getGroupId());
-    if (!log.hasChunks()
-        && !hasSourceChunks(log)
-        && (isInternal || config == null || !config.isCompacted())) {
-      return -1; // Retention deletes segments without an entry.
-    }
-    OffsetGaps.Gap missing =
-        log.findMissingRange(replica.getLogReader().getBaseIndex(), getFirstWriteOffset());
-    return missing == null ? -1 : missing.startOffset();
+    boolean isCompacted = !isInternal && config != null && config.isCompacted();
+    return missing != null && (missing.hasChunks() || isCompacted) ? missing.offset() : -1;
   }
 
   /** Returns the first offset of an open transaction, or else the log end offset. */
@@ -574,23 +535,6 @@ public final class Partition {
     }
 
     @Override
-    public byte @Nullable [] createRecoveryCommand() {
-      if (isInternal || !context.supportsVersion(Versions.V3)) {
-        return null;
-      }
-      var skip =
-          new ControlEntry.SkipOffsets(
-              OffsetGaps.computeUnusedOffset(context.loop().getWallClockMillis()));
-      long index = replica.getLastIndex() + 1;
-      if (leader == null) {
-        earlySkip = new AppendedSkip(replica.getTerm(), index, skip);
-      } else {
-        leader.trackSkip(index, skip);
-      }
-      return skip.encodeEntry();
-    }
-
-    @Override
     public byte @Nullable [] createFirstCommand() {
       boolean replacesLostLog =
           replica.getLastIndex() == 0
@@ -598,7 +542,14 @@ public final class Partition {
       boolean isRestored =
           replica.getTerm() - replica.getMaxEntryTerm(replica.getLastIndex())
               >= PartitionMetadata.MIN_RESTORE_EPOCH_COUNT;
-      return replacesLostLog || isRestored ? createRecoveryCommand() : null;
+      if (isInternal || !(replacesLostLog || isRestored) || !context.supportsVersion(Versions.V3)) {
+        return null;
+      }
+      var skip =
+          new ControlEntry.SkipOffsets(
+              OffsetGaps.computeUnusedOffset(context.loop().getWallClockMillis()));
+      earlySkip = new AppendedSkip(replica.getTerm(), replica.getLastIndex() + 1, skip);
+      return skip.encodeEntry();
     }
 
     @Override
@@ -626,11 +577,6 @@ public final class Partition {
     public long getStartOffset() {
       retention.recordFollowerQuery();
       return retention.getDeletedEndOffset();
-    }
-
-    @Override
-    public long findCompleteEndOffset() {
-      return Partition.this.findCompleteEndOffset();
     }
 
     @Override

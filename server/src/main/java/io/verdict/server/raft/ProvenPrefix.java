@@ -45,17 +45,36 @@ public final class ProvenPrefix {
       Snapshot snapshot,
       List<LogEntry> entries,
       LongUnaryOperator terms) {
-    private long getTerm(long index) {
+    public long getTerm(long index) {
       return terms.applyAsLong(index);
     }
 
-    private long getLastIndex() {
+    public long getLastIndex() {
       return snapshot.index() + entries.size();
     }
 
-    private Member getMember() {
+    public Member getMember() {
       return new Member(
           id.nodeId(), id.directoryId(), SnapshotContent.decode(snapshot).generation());
+    }
+
+    public Membership readLatestMembership() {
+      return readMemberships().lastEntry().getValue();
+    }
+
+    public byte[] readSnapshotState() {
+      return SnapshotContent.decode(snapshot).state();
+    }
+
+    /** Passes each command after the snapshot, with its index. */
+    public void visitCommands(ObjLongConsumer<byte[]> visitor) {
+      long index = snapshot.index();
+      for (LogEntry entry : entries) {
+        index++;
+        if (entry.type() == LogEntry.Type.COMMAND) {
+          visitor.accept(entry.payload(), index);
+        }
+      }
     }
 
     private NavigableMap<Long, Membership> readMemberships() {
@@ -80,7 +99,7 @@ public final class ProvenPrefix {
     Comparator<StoppedReplica> logOrder =
         Comparator.<StoppedReplica>comparingLong(replica -> replica.getTerm(replica.getLastIndex()))
             .thenComparingLong(StoppedReplica::getLastIndex);
-    latestMembership = Collections.max(replicas, logOrder).readMemberships().lastEntry().getValue();
+    latestMembership = Collections.max(replicas, logOrder).readLatestMembership();
     List<Member> members = membership.voters();
     voters = replicas.stream().filter(replica -> members.contains(replica.getMember())).toList();
     boolean isMembershipStable = true;
@@ -104,6 +123,14 @@ public final class ProvenPrefix {
     return new LogEnd(index, isComplete ? index : replica.getLastIndex());
   }
 
+  public long getLastIndex() {
+    return lastIndex;
+  }
+
+  public long getLastTerm() {
+    return holder.getTerm(lastIndex);
+  }
+
   public boolean isComplete() {
     return isComplete;
   }
@@ -122,13 +149,13 @@ public final class ProvenPrefix {
    * Passes the state machine's snapshot, and then each later command of the prefix with its index.
    */
   public void replayPrefix(Consumer<byte[]> onSnapshot, ObjLongConsumer<byte[]> onCommand) {
-    onSnapshot.accept(SnapshotContent.decode(holder.snapshot()).state());
-    long index = holder.snapshot().index();
-    for (LogEntry entry : holder.entries()) {
-      if (++index <= lastIndex && entry.type() == LogEntry.Type.COMMAND) {
-        onCommand.accept(entry.payload(), index);
-      }
-    }
+    onSnapshot.accept(holder.readSnapshotState());
+    holder.visitCommands(
+        (command, index) -> {
+          if (index <= lastIndex) {
+            onCommand.accept(command, index);
+          }
+        });
   }
 
   private void extendPrefix(StoppedReplica replica) {

@@ -52,9 +52,6 @@ public interface Replica {
   /** Appends a command that is synced and sent with the next other entry, or within 250 ms. */
   long appendEntryLazily(byte[] payload);
 
-  /** Appends empty entries on the leader, until its log ends at {@code lastIndex} or later. */
-  void padLog(long lastIndex);
-
   long getLastIndex();
 
   long getAppliedIndex();

@@ -43,16 +43,7 @@ public interface StateMachine {
   default void onMembershipCommitted() {}
 
   /**
-   * Returns a command that marks that committed entries may have been lost, or null. It precedes
-   * the membership of an operator's recovery in the log, so no log holds that membership without
-   * it.
-   */
-  default byte @Nullable [] createRecoveryCommand() {
-    return null;
-  }
-
-  /**
-   * Returns the command that starts any other term of this leader, or null. The entries that it has
+   * Returns the command that starts a term of this leader, or null. The entries that it has
    * inherited are not committed without it.
    */
   default byte @Nullable [] createFirstCommand() {
@@ -73,13 +64,6 @@ public interface StateMachine {
    */
   default long getStartOffset() {
     return 0;
-  }
-
-  /**
-   * Returns the offset below which this log has every retained record, or -1 if that is unknown.
-   */
-  default long findCompleteEndOffset() {
-    return getNextOffset();
   }
 
   /** Returns the offset of the next record, for logs that consumers read by offset. */

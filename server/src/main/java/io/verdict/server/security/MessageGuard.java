@@ -33,8 +33,6 @@ import io.verdict.protocol.message.ControllerMessage.AdminRequest;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
 import io.verdict.protocol.message.ControllerMessage.DescribeAccess;
 import io.verdict.protocol.message.ControllerMessage.GetDescription;
-import io.verdict.protocol.message.ControllerMessage.GetLoggedMetadata;
-import io.verdict.protocol.message.ControllerMessage.LoggedMetadata;
 import io.verdict.protocol.message.ControllerMessage.OrderedAdminRequest;
 import io.verdict.protocol.message.ControllerMessage.Ping;
 import io.verdict.protocol.message.ControllerMessage.Poll;
@@ -82,11 +80,6 @@ import io.verdict.protocol.message.HealthMessage.TransactionalIdResult;
 import io.verdict.protocol.message.LossMessage;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage.GetNodeStatus;
-import io.verdict.protocol.message.NodeMessage.ListReplicas;
-import io.verdict.protocol.message.NodeMessage.RecoverGroups;
-import io.verdict.protocol.message.NodeMessage.RecoverListedGroups;
-import io.verdict.protocol.message.NodeMessage.RecoveryReport;
-import io.verdict.protocol.message.NodeMessage.ReplicaList;
 import io.verdict.protocol.message.TraceMessage;
 import io.verdict.protocol.message.TunnelMessage.CloseTunnel;
 import io.verdict.protocol.message.TunnelMessage.OpenTunnel;
@@ -242,7 +235,8 @@ public final class MessageGuard {
     addRule(
         ReadMarkers.class,
         (principal, read) -> authorizeOnCluster(principal, READ),
-        (read, error) -> new MarkerPage(read.requestId(), error, 0, 0, 0, false, List.of()));
+        (read, error) ->
+            new MarkerPage(read.requestId(), error, 0, 0, 0, false, List.of(), List.of()));
     addRule(
         ReadDecisions.class,
         (principal, read) -> authorizeOnCluster(principal, READ),
@@ -265,22 +259,6 @@ public final class MessageGuard {
         LossMessage.AcknowledgeLoss.class,
         (principal, request) -> authorizeOnCluster(principal, ALTER),
         (request, error) -> new LossMessage.LossStatus(request.requestId(), error, null));
-    addRule(
-        RecoverGroups.class,
-        (principal, recover) -> authorizeOnCluster(principal, ALTER),
-        (recover, error) -> new RecoveryReport(recover.requestId(), error, List.of()));
-    rules.put(
-        RecoverListedGroups.class,
-        (connection, message) ->
-            admitMessage(connection, ((RecoverListedGroups) message).request()));
-    addRule(
-        ListReplicas.class,
-        (principal, list) -> authorizeOnCluster(principal, ALTER),
-        (list, error) -> new ReplicaList(list.requestId(), error, 0, List.of()));
-    addRule(
-        GetLoggedMetadata.class,
-        (principal, get) -> authorizeOnCluster(principal, ALTER),
-        (get, error) -> new LoggedMetadata(get.requestId(), error, new byte[0]));
     addRule(
         TraceMessage.TakeTrace.class,
         (principal, take) -> authorizeOnCluster(principal, ALTER),

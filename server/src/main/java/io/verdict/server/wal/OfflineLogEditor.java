@@ -1,46 +1,131 @@
 package io.verdict.server.wal;
 
+import static java.util.Objects.requireNonNull;
+
+import io.verdict.protocol.log.LogEntry;
+import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.runtime.Disk;
+import io.verdict.server.raft.Membership;
 import io.verdict.server.raft.ProvenPrefix.LogEnd;
+import io.verdict.server.raft.Snapshot;
+import io.verdict.server.raft.SnapshotContent;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Changes where the logs of a stopped node end. */
+/** Changes the logs of a stopped node. Each call atomically replaces the checkpoint. */
 public final class OfflineLogEditor {
+  private final Disk disk;
+  private final Recovery.Result state;
+  private final Map<Integer, GroupState> storedGroups = new TreeMap<>();
+  private final Map<Integer, GroupState> checkpointGroups = new TreeMap<>();
 
-  private OfflineLogEditor() {}
+  private OfflineLogEditor(Disk disk) throws IOException {
+    this.disk = disk;
+    state = Recovery.readState(disk);
+    state.groups().forEach(group -> storedGroups.put(group.groupId(), group));
+    state.checkpoint().groups().forEach(group -> checkpointGroups.put(group.groupId(), group));
+  }
 
-  /** Atomically replaces the checkpoint by one that supersedes these groups' records in the WAL. */
   public static void setLogEnds(Disk disk, Map<Integer, LogEnd> endsByGroupId) throws IOException {
-    Recovery.Result state = Recovery.readState(disk);
-    Checkpoint checkpoint = state.checkpoint();
-    Map<Integer, GroupState> groups = new TreeMap<>();
-    checkpoint.groups().forEach(group -> groups.put(group.groupId(), group));
-    for (GroupState group : state.groups()) {
-      LogEnd end = endsByGroupId.get(group.groupId());
-      if (end != null) {
-        int entryCount = Math.toIntExact(end.lastIndex() - group.snapshot().index());
-        groups.put(
-            group.groupId(),
-            new GroupState(
-                group.groupId(),
-                state.position(),
-                group.currentTerm(),
-                group.votedFor(),
-                end.commitIndex(),
-                group.snapshot(),
-                group.terms(),
-                group.segments(),
-                group.entries().subList(0, entryCount)));
-      }
+    OfflineLogEditor editor = new OfflineLogEditor(disk);
+    endsByGroupId.forEach(
+        (groupId, end) -> {
+          GroupState group = editor.getGroup(groupId);
+          editor.replaceGroup(
+              group, end.commitIndex(), group.snapshot(), copyEntries(group, end.lastIndex()));
+        });
+    editor.writeCheckpoint();
+  }
+
+  public static void applyEdits(Disk disk, List<LogEdit> edits) throws IOException {
+    OfflineLogEditor editor = new OfflineLogEditor(disk);
+    for (LogEdit edit : edits) {
+      editor.applyEdit(edit);
     }
+    editor.writeCheckpoint();
+  }
+
+  private void applyEdit(LogEdit edit) throws IOException {
+    if (edit instanceof LogEdit.Continue continuation) {
+      continueLog(getGroup(edit.groupId()), continuation.keptIndex(), continuation.entries());
+    } else if (edit instanceof LogEdit.Create creation) {
+      continueLog(createEmptyGroup(edit.groupId(), creation.generation()), 0, creation.entries());
+    } else if (edit instanceof LogEdit.Demote demotion) {
+      demoteReplica(getGroup(edit.groupId()), demotion.generation());
+    } else {
+      archiveLog(getGroup(edit.groupId()), (LogEdit.Archive) edit);
+    }
+  }
+
+  private void continueLog(GroupState group, long keptIndex, List<LogEntry> newEntries) {
+    List<LogEntry> entries = copyEntries(group, keptIndex);
+    entries.addAll(newEntries);
+    replaceGroup(group, keptIndex + newEntries.size(), group.snapshot(), entries);
+  }
+
+  private void demoteReplica(GroupState group, long generation) {
+    Snapshot snapshot = group.snapshot();
+    SnapshotContent content = SnapshotContent.decode(snapshot);
+    byte[] data = SnapshotContent.encode(generation, content.membership(), content.state());
+    replaceGroup(
+        group,
+        group.commitIndex(),
+        new Snapshot(snapshot.index(), snapshot.term(), data),
+        group.entries());
+  }
+
+  private void archiveLog(GroupState group, LogEdit.Archive archive) throws IOException {
+    // A repetition must not replace the archive by the empty log.
+    if (SnapshotContent.decode(group.snapshot()).generation() != archive.generation()) {
+      LogArchive.writeArchive(disk, archive.directory(), group);
+      continueLog(createEmptyGroup(group.groupId(), archive.generation()), 0, List.of());
+    }
+  }
+
+  private GroupState getGroup(int groupId) {
+    return requireNonNull(
+        storedGroups.get(groupId), () -> "No log is stored for groupId=" + groupId);
+  }
+
+  private static GroupState createEmptyGroup(int groupId, long generation) {
+    byte[] data =
+        SnapshotContent.encode(generation, new Membership(List.of(), List.of()), new byte[0]);
+    return GroupState.createEmpty(groupId, 0, NodeIdentity.NO_NODE, new Snapshot(0, 0, data));
+  }
+
+  private static List<LogEntry> copyEntries(GroupState group, long lastIndex) {
+    return new ArrayList<>(
+        group.entries().subList(0, Math.toIntExact(lastIndex - group.snapshot().index())));
+  }
+
+  /** The result supersedes the group's records in the WAL. */
+  private void replaceGroup(
+      GroupState group, long commitIndex, Snapshot snapshot, List<LogEntry> entries) {
+    long lastTerm = entries.isEmpty() ? 0 : entries.get(entries.size() - 1).term();
+    checkpointGroups.put(
+        group.groupId(),
+        new GroupState(
+            group.groupId(),
+            state.position(),
+            Math.max(group.currentTerm(), lastTerm),
+            lastTerm > group.currentTerm() ? NodeIdentity.NO_NODE : group.votedFor(),
+            commitIndex,
+            snapshot,
+            group.terms(),
+            group.segments(),
+            entries));
+  }
+
+  private void writeCheckpoint() throws IOException {
+    Checkpoint checkpoint = state.checkpoint();
     new Checkpoint(
             checkpoint.start(),
             state.position(),
             checkpoint.nextSegmentId(),
-            List.copyOf(groups.values()))
+            List.copyOf(checkpointGroups.values()))
         .writeTo(disk);
   }
 }

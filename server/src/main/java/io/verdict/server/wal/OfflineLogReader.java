@@ -7,8 +7,10 @@ import io.verdict.server.raft.ProvenPrefix.StoppedReplica;
 import io.verdict.server.raft.Snapshot;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Reads the logs of a stopped node without changing its files. */
 public final class OfflineLogReader {
@@ -84,6 +86,43 @@ public final class OfflineLogReader {
         index -> getTerm(group, index));
   }
 
+  /**
+   * Returns the term of each run of a group's entries by its first index, from the base index on.
+   */
+  public Map<Long, Long> listTermRuns(int groupId) {
+    GroupState group = getGroup(groupId);
+    TermIndex terms = new TermIndex(group.terms());
+    long index = group.snapshot().index();
+    for (LogEntry entry : group.entries()) {
+      terms.setLastTerm(++index, entry.term());
+    }
+    long baseIndex = summarizeLog(group).baseIndex();
+    Map<Long, Long> termsByFirstIndex = new TreeMap<>();
+    terms
+        .copyRunsThrough(index)
+        .forEach(run -> termsByFirstIndex.put(Math.max(baseIndex, run.firstIndex()), run.term()));
+    return termsByFirstIndex;
+  }
+
+  /** Returns the snapshot that precedes a group's first retained entry. */
+  public Snapshot readBaseSnapshot(int groupId) throws IOException {
+    GroupState group = getGroup(groupId);
+    if (group.segments().isEmpty()
+        || group.segments().get(0).baseIndex() == group.snapshot().index()) {
+      return group.snapshot();
+    }
+    try (SegmentFile file = openSegment(group.segments().get(0))) {
+      return file.readHeadWithoutRepair();
+    }
+  }
+
+  private SegmentFile openSegment(SegmentInfo segment) throws IOException {
+    if (!disk.exists(segment.getPath())) {
+      throw new CorruptStorageException(segment.getPath() + " is missing");
+    }
+    return new SegmentFile(disk, segment);
+  }
+
   private static long getTerm(GroupState group, long index) {
     long entryIndex = index - group.snapshot().index() - 1;
     if (entryIndex >= group.entries().size() || index < group.terms().get(0).firstIndex()) {
@@ -127,11 +166,44 @@ public final class OfflineLogReader {
     }
   }
 
-  private List<LogEntry> readFromSegment(SegmentInfo segment, long firstIndex) throws IOException {
-    if (!disk.exists(segment.getPath())) {
-      throw new CorruptStorageException(segment.getPath() + " is missing");
+  /**
+   * Visits all of a group's readable entries, and describes each other range to {@code onDefect}.
+   */
+  public void readIntactEntries(int groupId, EntryVisitor visitor, Consumer<String> onDefect)
+      throws IOException {
+    long firstIndex = 0;
+    while (true) {
+      long[] nextIndex = {firstIndex};
+      try {
+        readEntries(
+            groupId,
+            firstIndex,
+            (index, entry) -> {
+              nextIndex[0] = index + 1;
+              return visitor.visitEntry(index, entry);
+            });
+        return;
+      } catch (CorruptStorageException exception) {
+        onDefect.accept(String.valueOf(exception.getMessage()));
+        long lastCorruptIndex =
+            exception.getCause() instanceof SegmentFile.CorruptRangeException range
+                ? range.lastIndex
+                : findSegmentEnd(groupId, nextIndex[0]);
+        firstIndex = Math.max(nextIndex[0], lastCorruptIndex) + 1;
+      }
     }
-    try (SegmentFile file = new SegmentFile(disk, segment)) {
+  }
+
+  private long findSegmentEnd(int groupId, long index) {
+    return getGroup(groupId).segments().stream()
+        .mapToLong(SegmentInfo::getLastIndex)
+        .filter(lastIndex -> lastIndex >= index)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private List<LogEntry> readFromSegment(SegmentInfo segment, long firstIndex) throws IOException {
+    try (SegmentFile file = openSegment(segment)) {
       return file.readEntries(new ReadTarget(ReadTarget.Kind.INDEX, firstIndex), READ_BYTES, 0)
           .entries();
     } catch (SegmentFile.CorruptRangeException e) {

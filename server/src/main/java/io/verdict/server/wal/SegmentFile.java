@@ -75,10 +75,7 @@ final class SegmentFile implements AutoCloseable {
     ByteBuffer first = readHeadCopy(0);
     ByteBuffer second = readHeadCopy(getHeadCopyOffset());
     ByteBuffer head = first != null ? first : second;
-    if (head == null) {
-      throw new CorruptStorageException("The snapshot of " + info.getPath() + " is corrupt");
-    }
-    if (first == null || second == null) {
+    if (head != null && (first == null || second == null)) {
       LOG.warn("Repairing a copy of the snapshot of {}", info.getPath());
       try {
         file.write(head.duplicate(), first == null ? 0 : getHeadCopyOffset());
@@ -86,6 +83,18 @@ final class SegmentFile implements AutoCloseable {
       } catch (Disk.DiskFullException e) {
         LOG.warn("The next read repeats the repair: {}", e.getMessage());
       }
+    }
+    return decodeHead(head);
+  }
+
+  Snapshot readHeadWithoutRepair() throws IOException {
+    ByteBuffer first = readHeadCopy(0);
+    return decodeHead(first != null ? first : readHeadCopy(getHeadCopyOffset()));
+  }
+
+  private Snapshot decodeHead(@Nullable ByteBuffer head) throws IOException {
+    if (head == null) {
+      throw new CorruptStorageException("The snapshot of " + info.getPath() + " is corrupt");
     }
     Encoding.checkFormat(head, MAGIC, info.getPath());
     return Encoding.getSnapshot(head);

@@ -10,18 +10,17 @@ import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
-import io.verdict.protocol.message.NodeMessage.RecoverGroups;
+import io.verdict.protocol.message.LossMessage;
 import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.SimulatedControllers.ClientHost;
 import io.verdict.server.coordinator.SimulatedControllers.ControllerHost;
-import io.verdict.server.raft.Replica;
+import io.verdict.server.recovery.StoppedDisks;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -90,6 +89,7 @@ class ShardRecoveryTest extends CoordinatorFixture {
         broker,
         cluster.waitForLeader(LAGGING_SHARD),
         LAGGING_SHARD,
+        new LossMessage.GenerationNotice(null, true),
         new InquireOutcome(GroupIds.FIRST_PARTITION, id, AbortReason.TIMED_OUT));
     simulator.runFor(Duration.ofSeconds(1));
 
@@ -99,15 +99,15 @@ class ShardRecoveryTest extends CoordinatorFixture {
   }
 
   @Test
-  void powerLossRightAfterTheNewMembershipCommitsKeepsTheFence() {
+  void powerLossRightAfterTheActivationKeepsTheFence() {
     String transactionalId = findTransactionalId("checkout", LAGGING_SHARD);
     OpenProducerResponse zombie = openProducer(transactionalId);
     delayLaggingShard();
     openProducer(transactionalId);
     requestRecoveryFromFirstHost();
 
-    Replica survivor = cluster.hosts.get(0).getReplica(LAGGING_SHARD);
-    simulator.runUntil(() -> survivor.getVoters().size() == 1, Duration.ofSeconds(10));
+    simulator.runUntil(
+        () -> cluster.hosts.get(0).getReplica(LAGGING_SHARD) != null, Duration.ofSeconds(10));
     cluster.restartAllAfterPowerLoss();
     simulator.runFor(Duration.ofSeconds(10));
 
@@ -153,13 +153,8 @@ class ShardRecoveryTest extends CoordinatorFixture {
     cluster.hosts.forEach(host -> host.process.losePower());
     simulator.getNetwork().setInterceptor((source, target, message) -> 0);
     cluster.hosts.subList(1, cluster.hosts.size()).forEach(ControllerHost::eraseData);
+    StoppedDisks.recoverCluster(simulator, List.of(cluster.hosts.get(0).disk), Set.of(1, 2));
     cluster.hosts.forEach(ControllerHost::startNode);
-    simulator.runFor(Duration.ofSeconds(5));
-    Map<Integer, Long> directoryIds = new TreeMap<>();
-    for (ControllerHost host : cluster.hosts) {
-      directoryIds.put(host.controller.nodeId(), host.process.getIdentity().directoryId());
-    }
-    cluster.sendMessages(client, cluster.hosts.get(0), 0, new RecoverGroups(1, directoryIds, true));
   }
 
   private static String findTransactionalId(String prefix, int homeShard) {

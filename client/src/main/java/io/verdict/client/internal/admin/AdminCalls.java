@@ -16,8 +16,6 @@ import io.verdict.protocol.message.AuditMessage;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.ControllerMessage.AccessDescription;
 import io.verdict.protocol.message.ControllerMessage.DescribeAccess;
-import io.verdict.protocol.message.ControllerMessage.GetLoggedMetadata;
-import io.verdict.protocol.message.ControllerMessage.LoggedMetadata;
 import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.message.HealthMessage;
 import io.verdict.protocol.message.Message;
@@ -25,7 +23,6 @@ import io.verdict.protocol.message.NodeMessage;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
-import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.MetadataImage;
 import io.verdict.protocol.metadata.PartitionSummary;
 import io.verdict.protocol.metadata.TopicMetadata;
@@ -44,7 +41,6 @@ import io.verdict.protocol.transaction.TransactionId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -197,42 +193,8 @@ public final class AdminCalls {
         reports, session.getDescription().clusterId(), view.getMetadata());
   }
 
-  public void recoverGroups(
-      Call<List<NodeMessage.GroupWithoutMajority>> call,
-      int nodeId,
-      Map<Integer, Long> directoryIds,
-      @Nullable Map<Integer, Map<Integer, Long>> generationsByGroupId,
-      boolean apply) {
-    askNode(
-        call,
-        nodeId,
-        requestId -> {
-          NodeMessage.RecoverGroups request =
-              new NodeMessage.RecoverGroups(requestId, directoryIds, apply);
-          return generationsByGroupId == null
-              ? request
-              : new NodeMessage.RecoverListedGroups(request, generationsByGroupId);
-        },
-        response -> call.complete(((NodeMessage.RecoveryReport) response).groups()));
-  }
-
-  public void listReplicas(Call<Optional<NodeMessage.ReplicaList>> call, int nodeId) {
-    askUpgradedNode(call, nodeId, NodeMessage.ListReplicas::new, NodeMessage.ReplicaList.class);
-  }
-
   public ClusterMetadata copyMetadata() {
     return MetadataImage.createFromSnapshot(session.cluster.getMetadata().createSnapshot());
-  }
-
-  public void getLoggedMetadata(Call<ClusterMetadata> call, int controllerId) {
-    askNode(
-        call,
-        controllerId,
-        GetLoggedMetadata::new,
-        response ->
-            call.complete(
-                MetadataImage.createFromSnapshot(
-                    MetadataDelta.CODEC.decode(((LoggedMetadata) response).snapshot()))));
   }
 
   public void readMarkers(

@@ -241,12 +241,6 @@ public final class AdminSession implements ConnectionHandler, ClusterView.Listen
       deliverResponse(page.requestId(), page.error(), message);
     } else if (message instanceof AuditMessage.DecisionStates states) {
       deliverResponse(states.requestId(), states.error(), message);
-    } else if (message instanceof ControllerMessage.LoggedMetadata metadata) {
-      deliverResponse(metadata.requestId(), metadata.error(), message);
-    } else if (message instanceof NodeMessage.ReplicaList list) {
-      deliverResponse(list.requestId(), list.error(), message);
-    } else if (message instanceof NodeMessage.RecoveryReport report) {
-      deliverResponse(report.requestId(), report.error(), message);
     } else if (message instanceof HealthMessage.GroupStates states) {
       deliverResponse(states.requestId(), ErrorCode.NONE, message);
     } else if (message instanceof HealthMessage.NodeHealth health) {

@@ -170,8 +170,10 @@ final class ProducerEpochManager {
   }
 
   void receiveLogTime(CoordinatorMessage.LogTime response) {
-    if (response.logTimeMillis() - registry.getLogTimeMillis(response.shard())
+    // A second restore of one backup draws another gap, which can be shorter than the first.
+    if (Math.abs(response.logTimeMillis() - registry.getLogTimeMillis(response.shard()))
         >= MIN_LOSS_GAP_MILLIS) {
+      registry.resetLogTime(response.shard(), response.logTimeMillis());
       handleLoss();
     }
     registry.advanceLogTime(response.shard(), response.logTimeMillis());

@@ -67,6 +67,10 @@ public final class DecisionReader {
 
   /** Reads the heap now, and leaves the rest to the store's worker. */
   private ShardStore.Query<State> createQuery(TransactionId id) {
+    Decision settled = state.getSettledOutcomes().findDecision(id);
+    if (settled != null) {
+      return schema -> toState(settled);
+    }
     ProducerEpoch epoch = state.getOpenEpoch(id.producerId(), id.epoch());
     if (epoch == null) {
       return schema ->

@@ -8,6 +8,7 @@ import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.state.ShardState;
 import io.verdict.server.coordinator.store.ShardStore;
 import io.verdict.server.runtime.LoopMetrics;
+import java.util.Objects;
 import java.util.Set;
 
 /** Sends the answers of a shard's leader to requesters, and its decisions to participants. */
@@ -90,8 +91,11 @@ public final class DecisionResponder {
   }
 
   void pushOutcome(TransactionId id, Decision decision, int[] participantGroupIds) {
+    boolean isCommitted =
+        Objects.requireNonNullElse(state.getSettledOutcomes().findDecision(id), decision)
+            .isCommitted();
     for (int groupId : participantGroupIds) {
-      brokers.pushOutcome(new PushOutcome(groupId, id, decision.isCommitted()));
+      brokers.pushOutcome(new PushOutcome(groupId, id, isCommitted));
     }
   }
 }

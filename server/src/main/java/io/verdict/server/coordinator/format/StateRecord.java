@@ -112,6 +112,17 @@ public sealed interface StateRecord {
       long firstIndex, long lastIndex, List<WithheldOutcomes.SequenceRun> commits)
       implements StateRecord {}
 
+  /**
+   * Follows {@link DeclareLoss} in its entry, from cluster version 4. It replaces the outcomes that
+   * partitions get, so that they deliver only proven commits.
+   *
+   * @param committedIds the open transactions that have a commit marker in some partition
+   * @param abortedIds the commits in the withheld entries that have none
+   */
+  @Tag(43)
+  record SettleTransactions(List<TransactionId> committedIds, List<TransactionId> abortedIds)
+      implements StateRecord {}
+
   /** Admits unstored keys without a creation time again, after every earlier loss. */
   @Tag(41)
   record AcknowledgeLoss() implements StateRecord {}

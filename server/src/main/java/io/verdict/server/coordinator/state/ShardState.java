@@ -33,6 +33,7 @@ public final class ShardState {
   private static final VersionedCodec<Image> CODEC = new VersionedCodec<>(Image.class, 1);
   private static final VersionedCodec<ImageV2> CODEC_V2 = new VersionedCodec<>(ImageV2.class, 2);
   private static final VersionedCodec<ImageV3> CODEC_V3 = new VersionedCodec<>(ImageV3.class, 3);
+  private static final VersionedCodec<ImageV4> CODEC_V4 = new VersionedCodec<>(ImageV4.class, 4);
 
   /** Far more than a replica can lag by, and small against the 32 bits of a Kafka producer id. */
   private static final long SKIPPED_PRODUCER_IDS = 1 << 24;
@@ -44,6 +45,7 @@ public final class ShardState {
   private final EpochOutbox outbox;
   private final DataLossHistory lossHistory;
   private final WithheldOutcomes withheldOutcomes;
+  private final SettledOutcomes settledOutcomes;
   private final TransactionRegistry registry;
   private final DeletionMarks deletionMarks;
   private final KeyRateMeter keyRate;
@@ -84,19 +86,18 @@ public final class ShardState {
       WithheldOutcomes.Image withheldOutcomes,
       int[] deletionMarks) {}
 
+  /** A snapshot of a log that holds records of cluster version 4. */
+  record ImageV4(ImageV3 base, List<StateRecord.SettleTransactions> settlements) {}
+
   /** Restores {@code snapshot}, which is empty for the initial state. */
   public ShardState(int shard, int shardCount, ShardStore store, byte[] snapshot) {
     this.shard = shard;
     this.shardCount = shardCount;
     this.store = store;
-    ImageV3 imageV3 =
-        snapshot.length > 0 && CODEC_V3.canDecode(snapshot)
-            ? CODEC_V3.decode(snapshot)
-            : new ImageV3(
-                decodeSnapshot(snapshot),
-                TransactionRegistry.Image.EMPTY,
-                WithheldOutcomes.Image.EMPTY,
-                new int[0]);
+    ImageV4 imageV4 =
+        snapshot.length == 0 ? upgradeImage(createInitialImage()) : decodeSnapshot(snapshot);
+    settledOutcomes = new SettledOutcomes(imageV4.settlements());
+    ImageV3 imageV3 = imageV4.base();
     deletionMarks = new DeletionMarks(imageV3.deletionMarks());
     withheldOutcomes = new WithheldOutcomes(imageV3.withheldOutcomes());
     registry = new TransactionRegistry(imageV3.registry());
@@ -120,25 +121,37 @@ public final class ShardState {
     store.setApplied(lastEntryIndex, getLogTimeMillis(), keyHorizonMillis);
   }
 
-  private ImageV2 decodeSnapshot(byte[] snapshot) {
-    if (snapshot.length == 0) {
-      EpochOutbox.Image emptyOutbox = new EpochOutbox.Image(0, List.of());
-      return new ImageV2(
-          new Image(
-              0,
-              new long[shardCount],
-              0,
-              0,
-              shard,
-              -1,
-              new long[shardCount],
-              emptyOutbox,
-              List.of()),
-          DataLossHistory.Image.EMPTY);
+  public static long readLogTimeMillis(int shard, byte[] snapshot) {
+    return snapshot.length == 0
+        ? 0
+        : decodeSnapshot(snapshot).base().base().image().logTimesMillis()[shard];
+  }
+
+  private ImageV2 createInitialImage() {
+    EpochOutbox.Image emptyOutbox = new EpochOutbox.Image(0, List.of());
+    return new ImageV2(
+        new Image(
+            0, new long[shardCount], 0, 0, shard, -1, new long[shardCount], emptyOutbox, List.of()),
+        DataLossHistory.Image.EMPTY);
+  }
+
+  private static ImageV4 decodeSnapshot(byte[] snapshot) {
+    if (CODEC.canDecode(snapshot)) {
+      return upgradeImage(new ImageV2(CODEC.decode(snapshot), DataLossHistory.Image.EMPTY));
     }
-    return CODEC.canDecode(snapshot)
-        ? new ImageV2(CODEC.decode(snapshot), DataLossHistory.Image.EMPTY)
-        : CODEC_V2.decode(snapshot);
+    if (CODEC_V2.canDecode(snapshot)) {
+      return upgradeImage(CODEC_V2.decode(snapshot));
+    }
+    return CODEC_V3.canDecode(snapshot)
+        ? new ImageV4(CODEC_V3.decode(snapshot), List.of())
+        : CODEC_V4.decode(snapshot);
+  }
+
+  private static ImageV4 upgradeImage(ImageV2 image) {
+    return new ImageV4(
+        new ImageV3(
+            image, TransactionRegistry.Image.EMPTY, WithheldOutcomes.Image.EMPTY, new int[0]),
+        List.of());
   }
 
   public byte[] createSnapshot() {
@@ -159,12 +172,16 @@ public final class ShardState {
             epochs);
     ImageV2 imageV2 = new ImageV2(image, lossHistory.createImage());
     if (!registry.isEmpty() || !withheldOutcomes.isEmpty() || !deletionMarks.isEmpty()) {
-      return CODEC_V3.encode(
+      ImageV3 imageV3 =
           new ImageV3(
               imageV2,
               registry.createImage(),
               withheldOutcomes.createImage(),
-              deletionMarks.createImage()));
+              deletionMarks.createImage());
+      List<StateRecord.SettleTransactions> settlements = settledOutcomes.listRecords();
+      return settlements.isEmpty()
+          ? CODEC_V3.encode(imageV3)
+          : CODEC_V4.encode(new ImageV4(imageV3, settlements));
     }
     return lossHistory.isEmpty() ? CODEC.encode(image) : CODEC_V2.encode(imageV2);
   }
@@ -241,6 +258,8 @@ public final class ShardState {
       applyRecovery();
     } else if (record instanceof StateRecord.WithholdOutcomes withhold) {
       withheldOutcomes.addLoss(index, withhold);
+    } else if (record instanceof StateRecord.SettleTransactions settlement) {
+      settledOutcomes.addRecord(settlement);
     } else if (record instanceof StateRecord.AcknowledgeLoss) {
       withheldOutcomes.acknowledgeLoss();
     } else if (record instanceof StateRecord.SetWallClock clock) {
@@ -376,6 +395,10 @@ public final class ShardState {
 
   public DataLossHistory getLossHistory() {
     return lossHistory;
+  }
+
+  public SettledOutcomes getSettledOutcomes() {
+    return settledOutcomes;
   }
 
   public WithheldOutcomes getWithheldOutcomes() {

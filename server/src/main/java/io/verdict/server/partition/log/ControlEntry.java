@@ -72,6 +72,13 @@ public sealed interface ControlEntry {
   record ExpireProducers(long index, long previousIndex, long[] sequenceTable)
       implements ControlEntry {}
 
+  /**
+   * Notes that a recovery continued the log here, so committed records may be lost. It needs
+   * cluster version 4.
+   */
+  @Tag(30)
+  record MarkRecovery() implements ControlEntry {}
+
   static boolean isControlEntry(byte[] payload) {
     return payload[0] == PREFIX;
   }

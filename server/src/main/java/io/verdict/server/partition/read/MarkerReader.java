@@ -8,6 +8,7 @@ import io.verdict.protocol.message.AuditMessage.ReadMarkers;
 import io.verdict.protocol.message.AuditMessage.State;
 import io.verdict.protocol.net.Connection;
 import io.verdict.server.partition.Partition;
+import io.verdict.server.partition.log.ControlEntry;
 import io.verdict.server.partition.log.PartitionEntries;
 import io.verdict.server.raft.LogReader.EntryRange;
 import io.verdict.server.raft.Replica;
@@ -62,13 +63,14 @@ public final class MarkerReader {
 
   private static MarkerPage createPage(ReadMarkers request, Replica replica, EntryRange range) {
     List<PartitionEvent> events = new ArrayList<>();
+    List<Long> recoveryIndexes = new ArrayList<>();
     long index = range.firstIndex();
     for (LogEntry entry : range.entries()) {
       if (index > replica.getAppliedIndex()) {
         break;
       }
       if (entry.type() == LogEntry.Type.COMMAND) {
-        addEvents(index, entry.payload(), events);
+        addEvents(index, entry.payload(), events, recoveryIndexes);
       }
       index++;
     }
@@ -79,21 +81,25 @@ public final class MarkerReader {
         index,
         replica.getAppliedIndex(),
         replica.hasQuorum(),
-        events);
+        events,
+        recoveryIndexes);
   }
 
-  private static void addEvents(long index, byte[] payload, List<PartitionEvent> events) {
+  private static void addEvents(
+      long index, byte[] payload, List<PartitionEvent> events, List<Long> recoveryIndexes) {
     for (Object item : PartitionEntries.decodeCommand(payload)) {
       if (item instanceof PartitionEntries.Marker marker) {
         State state = marker.committed() ? State.COMMITTED : State.ABORTED;
         events.add(new PartitionEvent(index, marker.transactionId(), state));
       } else if (item instanceof PartitionEntries.Write write && write.transactionId() != null) {
         events.add(new PartitionEvent(index, write.transactionId(), State.OPEN));
+      } else if (item instanceof ControlEntry.MarkRecovery) {
+        recoveryIndexes.add(index);
       }
     }
   }
 
   private static MarkerPage createRefusal(ReadMarkers request, ErrorCode error) {
-    return new MarkerPage(request.requestId(), error, 0, 0, 0, false, List.of());
+    return new MarkerPage(request.requestId(), error, 0, 0, 0, false, List.of(), List.of());
   }
 }

@@ -75,15 +75,12 @@ public final class Leader implements Role {
   /** Appends the first entry of the term. */
   void start() {
     updateReplicators();
-    byte[] firstCommand =
-        log.isMembershipOverridden()
-            ? log.getStateMachine().createRecoveryCommand()
-            : log.getStateMachine().createFirstCommand();
+    byte[] firstCommand = log.getStateMachine().createFirstCommand();
     if (firstCommand != null) {
       appendEntry(LogEntry.Type.COMMAND, firstCommand);
     }
     // The first entry of a log tells the founding membership to replicas that join later.
-    if (termStartIndex == 1 || log.isMembershipOverridden()) {
+    if (termStartIndex == 1) {
       appendEntry(LogEntry.Type.MEMBERSHIP, log.getMembership().encode());
     } else {
       appendEntry(LogEntry.Type.NO_OP, EMPTY_PAYLOAD);

@@ -7,8 +7,6 @@ import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.HealthMessage.LedGroup;
-import io.verdict.protocol.message.NodeMessage.GroupWithoutMajority;
-import io.verdict.protocol.message.NodeMessage.StoredReplica;
 import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.message.RaftMessage.Append;
 import io.verdict.protocol.message.RaftMessage.GroupMessage;
@@ -45,9 +43,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +74,6 @@ public final class RaftHost implements ReplicaHost {
   private final Runnable flushTask = this::flushReplicas;
   private LongSupplier otherLoopStallSource = () -> 0;
   private IntPredicate targetAgreement = nodeId -> true;
-  private LongConsumer lostDirectoryListener = directoryId -> {};
   private @Nullable LossMeter lossMeter;
   private boolean flushScheduled;
   private boolean extraPollScheduled;
@@ -219,11 +214,6 @@ public final class RaftHost implements ReplicaHost {
     return targetAgreement.test(voter.nodeId());
   }
 
-  /** Sets the receiver of each directory id that a recovery removes from a group. */
-  public void setLostDirectoryListener(LongConsumer listener) {
-    lostDirectoryListener = listener;
-  }
-
   /** Starts to measure at the first call, so that loops without elected groups do not. */
   public int getLossPerMille() {
     if (lossMeter == null) {
@@ -283,64 +273,6 @@ public final class RaftHost implements ReplicaHost {
             .toList();
     leaders.forEach(replica -> replica.transferLeadership(NodeIdentity.NO_NODE));
     return !leaders.isEmpty();
-  }
-
-  public List<StoredReplica> describeReplicas() {
-    return replicas.values().stream().map(RaftReplica::describeReplica).toList();
-  }
-
-  /**
-   * Returns the groups that have no majority without their lost voters. With {@code apply} they
-   * continue without those voters, which may lose committed entries.
-   *
-   * @param directoryIds the current directory of each node. A replaced directory never answers
-   *     again, so the lost voters cannot form a second group
-   * @param generationsByGroupId the groups to examine, each with the generations of its current
-   *     replicas by node id, or null for those in which this node votes
-   */
-  public List<GroupWithoutMajority> recoverGroups(
-      Map<Integer, Long> directoryIds,
-      @Nullable Map<Integer, Map<Integer, Long>> generationsByGroupId,
-      boolean apply) {
-    Predicate<Member> isDirectoryLost =
-        voter ->
-            directoryIds.getOrDefault(voter.nodeId(), voter.directoryId()) != voter.directoryId();
-    List<GroupWithoutMajority> groups = new ArrayList<>();
-    for (RaftReplica replica : replicas.values()) {
-      ReplicaLog log = replica.getReplicaLog();
-      Map<Integer, Long> generations =
-          generationsByGroupId == null
-              ? Map.of()
-              : generationsByGroupId.getOrDefault(replica.getGroupId(), Map.of());
-      Predicate<Member> isLost =
-          isDirectoryLost.or(
-              voter ->
-                  generations.getOrDefault(voter.nodeId(), voter.generation())
-                      != voter.generation());
-      for (Membership membership : List.of(log.getMembership(), log.getCommittedMembership())) {
-        boolean isSelected =
-            generationsByGroupId == null
-                ? membership.voters().contains(replica.getMember())
-                : generationsByGroupId.containsKey(replica.getGroupId());
-        if (isSelected
-            && !isLost.test(replica.getMember())
-            && !membership.hasMajority(isLost.negate())) {
-          List<Integer> lostNodeIds =
-              membership.voters().stream().filter(isLost).map(Member::nodeId).toList();
-          groups.add(
-              new GroupWithoutMajority(replica.getGroupId(), log.getLastIndex(), lostNodeIds));
-          if (apply) {
-            membership.voters().stream()
-                .filter(isDirectoryLost)
-                .mapToLong(Member::directoryId)
-                .forEach(lostDirectoryListener);
-            replica.removeLostVoters(isLost);
-          }
-          break;
-        }
-      }
-    }
-    return groups;
   }
 
   private void handleMessage(Connection connection, RaftMessage message) {

@@ -8,7 +8,6 @@ import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.log.ReplicaId;
-import io.verdict.protocol.message.NodeMessage.StoredReplica;
 import io.verdict.protocol.message.RaftMessage.Append;
 import io.verdict.protocol.message.RaftMessage.AppendResponse;
 import io.verdict.protocol.message.RaftMessage.Fence;
@@ -22,7 +21,6 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.server.raft.GroupLog;
 import io.verdict.server.raft.LogReader;
 import io.verdict.server.raft.Member;
-import io.verdict.server.raft.Membership;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.Snapshot;
 import io.verdict.server.raft.SnapshotContent;
@@ -33,7 +31,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -315,41 +312,6 @@ public final class RaftReplica implements Replica, GroupLog.Owner {
             });
   }
 
-  StoredReplica describeReplica() {
-    ReplicaLog replicaLog = getReplicaLog();
-    Membership membership = replicaLog.getMembership();
-    long missingOffset = replicaLog.getStateMachine().findMissingOffset();
-    return new StoredReplica(
-        groupId,
-        host.getNodeId(),
-        replicaLog.getGeneration(),
-        getTerm(),
-        replicaLog.getLastIndex(),
-        replicaLog.getLastTerm(),
-        membership.voters().contains(getMember()),
-        Arrays.stream(membership.getNodeIds()).distinct().boxed().toList(),
-        missingOffset >= 0,
-        replicaLog.getStateMachine().findCompleteEndOffset(),
-        isDiskFull());
-  }
-
-  /** Removes voters without their consent. The survivors' best log then wins as usual. */
-  void removeLostVoters(Predicate<Member> isLost) {
-    if (!getReplicaLog().overrideMembership(isLost) || !(role instanceof Leader leader)) {
-      return;
-    }
-    if (selection instanceof Election) {
-      stopLeading(); // A recovery is logged at the start of a term.
-    } else {
-      // This leader may have had a successor among the lost voters.
-      byte[] command = getReplicaLog().getStateMachine().createRecoveryCommand();
-      if (command != null) {
-        leader.appendEntry(LogEntry.Type.COMMAND, command);
-      }
-      leader.appendMembership(getReplicaLog().getMembership());
-    }
-  }
-
   /** Only for a group that elects its leaders. */
   Election getElection() {
     return (Election) selection;
@@ -490,14 +452,6 @@ public final class RaftReplica implements Replica, GroupLog.Owner {
     InvariantViolation.check(
         serving, "Append on a replica that does not lead: groupId=%d", groupId);
     return ((Leader) role).appendEntry(LogEntry.Type.COMMAND, payload);
-  }
-
-  @Override
-  public void padLog(long lastIndex) {
-    while (serving && getLastIndex() < lastIndex) {
-      ((Leader) role).appendEntry(LogEntry.Type.NO_OP, new byte[0]);
-    }
-    host.scheduleFlush(this);
   }
 
   @Override

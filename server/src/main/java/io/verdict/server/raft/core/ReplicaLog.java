@@ -14,8 +14,6 @@ import io.verdict.server.raft.StateMachine;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +42,6 @@ public final class ReplicaLog {
 
   private Membership committedMembership;
   private Membership membership;
-  private @Nullable Membership overridingMembership;
 
   /** The index of the latest membership, or any committed index if that one is committed. */
   private long membershipIndex;
@@ -122,32 +119,8 @@ public final class ReplicaLog {
     return committedMembership;
   }
 
-  /**
-   * Removes voters in memory only, since survivors that appended this by themselves could disagree
-   * about one index and term. The next leader appends it. Returns whether anything changed.
-   */
-  boolean overrideMembership(Predicate<Member> isLost) {
-    List<Member> lostVoters = membership.voters().stream().filter(isLost).toList();
-    for (Member voter : lostVoters) {
-      membership = membership.removeVoter(voter, true);
-      overridingMembership = membership;
-    }
-    // A learner with the best log must take part: the voters may lack entries that it has applied.
-    if (!lostVoters.isEmpty() && membership.findVoterIndex(host.getNodeId()) < 0) {
-      membership = membership.addVoter(replica.getMember());
-      overridingMembership = membership;
-    }
-    return !lostVoters.isEmpty();
-  }
-
   List<ReplicaId> getLatestVotersWith(Member member) {
-    return membership.voters().contains(member) && !isMembershipOverridden()
-        ? membership.getReplicaIds()
-        : List.of();
-  }
-
-  public boolean isMembershipOverridden() {
-    return membership.equals(overridingMembership);
+    return membership.voters().contains(member) ? membership.getReplicaIds() : List.of();
   }
 
   public boolean isBacklogged() {
@@ -230,7 +203,6 @@ public final class ReplicaLog {
     if (entry.type() == LogEntry.Type.MEMBERSHIP) {
       membership = Membership.decode(entry.payload());
       membershipIndex = index;
-      overridingMembership = null;
     }
   }
 
@@ -241,7 +213,6 @@ public final class ReplicaLog {
   }
 
   private void findLatestMembership() {
-    overridingMembership = null;
     long index = findLastUnappliedIndex(LogEntry.Type.MEMBERSHIP, storage.getLastIndex());
     membership =
         index > 0

@@ -118,9 +118,10 @@ final class LogExporter {
 
   void handleFetchSnapshot(Connection connection, int senderId, FetchSnapshot request) {
     // An appointee would discard its own records for this snapshot. If the group has a majority,
-    // another replica is complete, or this one is appointed next. Otherwise a recovery chooses it.
+    // another replica is complete, or this one is appointed next. Otherwise a recovery makes it the
+    // only voter.
     if (replica.getLeader() == null
-        && !log.isMembershipOverridden()
+        && !log.getMembership().voters().equals(List.of(replica.getMember()))
         && log.getStateMachine().findMissingOffset() >= 0) {
       return;
     }

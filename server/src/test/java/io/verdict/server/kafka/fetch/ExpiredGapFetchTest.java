@@ -3,7 +3,6 @@ package io.verdict.server.kafka.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.metadata.AdminOperation.ConfigureTopic;
-import io.verdict.protocol.metadata.AdminOperation.RecreatePartitions;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import java.time.Duration;
 import java.util.List;
@@ -17,12 +16,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Retention has moved the log start to the end of an offset gap. */
 class ExpiredGapFetchTest {
   private final FetchFixture fixture = new FetchFixture();
-  private final KafkaLoop loop = fixture.kafkaNode.getResources().getLoop(0);
+  private KafkaLoop loop;
   private long gapEndOffset;
 
   @BeforeEach
   void expireGap() {
-    fixture.performOperation(new RecreatePartitions(List.of(getGroupId())));
+    fixture.recreateFirstPartition();
+    loop = fixture.kafkaNode.getResources().getLoop(0);
     gapEndOffset = expireRecordsAbove(0);
     fixture.commitRecords(0, 2, 10);
   }

@@ -17,6 +17,7 @@ import io.verdict.server.node.Node;
 import io.verdict.server.node.NodeConfig;
 import io.verdict.server.node.NodeConfig.Role;
 import io.verdict.server.node.NodeEnvironment;
+import io.verdict.server.recovery.StoppedDisks;
 import io.verdict.server.runtime.MemoryBudget;
 import io.verdict.server.security.AccessPolicy;
 import io.verdict.testkit.simulator.SimulatedDisk;
@@ -42,10 +43,12 @@ final class FetchFixture {
 
   final Simulator simulator = new Simulator(1);
   final SimulatedDisk disk = new SimulatedDisk(simulator);
-  final EventLoop nodeLoop;
-  final KafkaNode kafkaNode;
+  EventLoop nodeLoop;
+  KafkaNode kafkaNode;
   private final VerdictAdmin admin;
   private final VerdictProducer<byte[], byte[]> producer;
+  private final SimulatedKeyValueStores stores = new SimulatedKeyValueStores(simulator.getRandom());
+  private SimulatedProcess process;
   private int nextKey;
 
   FetchFixture() {
@@ -53,10 +56,7 @@ final class FetchFixture {
   }
 
   FetchFixture(AccessPolicy policy) {
-    SimulatedProcess process = simulator.startProcess("node0", 1);
-    nodeLoop = process.getLoops().get(0);
-    kafkaNode = startNode(process, policy).getKafkaNode();
-    simulator.runFor(Duration.ofSeconds(5));
+    startProcess(policy);
     EventLoop clientLoop = simulator.startProcess("client", 1).getLoops().get(0);
     Map<String, String> properties = Map.of("bootstrap.servers", "node0:9092");
     admin = VerdictAdmin.open(properties, clientLoop);
@@ -70,7 +70,22 @@ final class FetchFixture {
                 clientLoop));
   }
 
-  private Node startNode(SimulatedProcess process, AccessPolicy policy) {
+  private void startProcess(AccessPolicy policy) {
+    process = simulator.startProcess("node0", 1);
+    nodeLoop = process.getLoops().get(0);
+    kafkaNode = startNode(policy).getKafkaNode();
+    simulator.runFor(Duration.ofSeconds(5));
+  }
+
+  /** Restarts the node after a recovery that finds no replica of partition 0. */
+  void recreateFirstPartition() {
+    int groupId = kafkaNode.getResources().getLoop(0).getMetadata().getTopic(TOPIC).groupIds()[0];
+    process.kill();
+    StoppedDisks.recreatePartition(simulator, List.of(disk), groupId);
+    startProcess(AccessPolicy.UNRESTRICTED);
+  }
+
+  private Node startNode(AccessPolicy policy) {
     process.attachDisk(disk);
     Address address = new Address("node0", 9092);
     NodeConfig config =
@@ -84,13 +99,7 @@ final class FetchFixture {
             1,
             Timing.DEFAULT);
     NodeEnvironment environment =
-        new NodeEnvironment(
-            process,
-            disk,
-            process,
-            new SimulatedKeyValueStores(simulator.getRandom()),
-            simulator.getRandom(),
-            () -> 0);
+        new NodeEnvironment(process, disk, process, stores, simulator.getRandom(), () -> 0);
     CompletableFuture<Node> started = new CompletableFuture<>();
     nodeLoop.execute(
         () -> {

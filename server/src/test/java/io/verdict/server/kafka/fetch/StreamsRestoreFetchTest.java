@@ -2,9 +2,6 @@ package io.verdict.server.kafka.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.verdict.protocol.metadata.AdminOperation.RecreatePartitions;
-import java.time.Duration;
-import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,10 +17,7 @@ class StreamsRestoreFetchTest {
   @BeforeEach
   void recreatePartition() {
     fixture.commitRecords(0, (int) LOST_END_OFFSET, 10);
-    var metadata = fixture.kafkaNode.getResources().getLoop(0).getMetadata();
-    int groupId = metadata.getTopic(FetchFixture.TOPIC).groupIds()[0];
-    fixture.performOperation(new RecreatePartitions(List.of(groupId)));
-    fixture.simulator.runFor(Duration.ofSeconds(5));
+    fixture.recreateFirstPartition();
     fixture.commitRecords(0, 2, 10);
   }
 

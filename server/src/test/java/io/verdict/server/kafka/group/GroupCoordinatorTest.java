@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.verdict.client.ToolRequests;
-import io.verdict.protocol.metadata.AdminOperation.RecreatePartitions;
 import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.server.kafka.group.GroupFixture.Member;
+import io.verdict.server.recovery.StoppedDisks;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -159,9 +159,7 @@ class GroupCoordinatorTest {
         Objects.requireNonNull(
                 fixture.awaitResult(new ToolRequests(fixture.admin).copyMetadata()).getTopic(TOPIC))
             .groupIds()[0];
-    fixture.awaitResult(
-        fixture.admin.performOperationAsync(new RecreatePartitions(List.of(groupId))));
-    fixture.simulator.runFor(Duration.ofSeconds(1));
+    fixture.runOffline(disks -> StoppedDisks.recreatePartition(fixture.simulator, disks, groupId));
 
     assertThat(fixture.waitForStableOffset()).isZero();
     fixture.commitOffset(4);

@@ -29,14 +29,17 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
@@ -178,6 +181,14 @@ public final class GroupFixture {
       disks[nodeId] = new SimulatedDisk(simulator);
     }
     nodeIds.forEach(this::startNode);
+  }
+
+  /** Passes the disks to {@code procedure} while every node is stopped. */
+  public void runOffline(Consumer<List<SimulatedDisk>> procedure) {
+    Arrays.stream(processes).forEach(SimulatedProcess::kill);
+    procedure.accept(List.of(disks));
+    IntStream.range(0, NODE_COUNT).forEach(this::startNode);
+    simulator.runFor(Duration.ofSeconds(5));
   }
 
   /** Kills the group's coordinator, waits for its successor, and restarts it. */

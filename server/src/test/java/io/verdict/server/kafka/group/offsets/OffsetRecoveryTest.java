@@ -11,20 +11,19 @@ import io.verdict.client.ToolRequests;
 import io.verdict.client.Transaction;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.message.RaftMessage;
-import io.verdict.protocol.metadata.AdminOperation.RecreatePartitions;
 import io.verdict.protocol.metadata.ClusterMetadata;
-import io.verdict.server.health.RecoveryProcedure;
 import io.verdict.server.kafka.group.GroupFixture;
 import io.verdict.server.kafka.group.GroupFixture.Member;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.read.PartitionReader.TimestampOffset;
 import io.verdict.server.partition.read.ReadResult;
+import io.verdict.server.recovery.StoppedDisks;
 import io.verdict.testkit.simulator.SimulatedNetwork;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -39,7 +38,7 @@ class OffsetRecoveryTest {
   private final GroupFixture fixture = new GroupFixture();
 
   @Test
-  void skipsNoNewRecordAfterARecoveryFromALaggingSurvivor() throws IOException {
+  void skipsNoNewRecordAfterARecoveryFromALaggingSurvivor() {
     fixture.commitOffset(0);
     commitRecords(2);
     fixture.simulator.runFor(Duration.ofSeconds(1));
@@ -55,7 +54,7 @@ class OffsetRecoveryTest {
   }
 
   @Test
-  void skipsNoNewRecordAfterARecoveryFromTheLeader() throws IOException {
+  void skipsNoNewRecordAfterARecoveryFromTheLeader() {
     commitRecords(9);
 
     recoverFromSurvivor(getLeaderId());
@@ -158,12 +157,12 @@ class OffsetRecoveryTest {
                     : 0);
   }
 
-  private void recoverFromSurvivor(int survivorId) throws IOException {
+  private void recoverFromSurvivor(int survivorId) {
     fixture.simulator.runFor(Duration.ofMillis(100));
     fixture.replaceDisks(Stream.of(1, 2, 3).filter(nodeId -> nodeId != survivorId).toList());
     fixture.simulator.getNetwork().setInterceptor((source, target, message) -> 0);
     fixture.simulator.runFor(Duration.ofSeconds(5));
-    recoverCluster();
+    fixture.runOffline(disks -> StoppedDisks.recoverCluster(fixture.simulator, disks, Set.of()));
   }
 
   private int getGroupId() {
@@ -183,27 +182,9 @@ class OffsetRecoveryTest {
   }
 
   private void recreatePartition() {
-    fixture.awaitResult(
-        fixture.admin.performOperationAsync(new RecreatePartitions(List.of(getGroupId()))));
     fixture.simulator.runFor(Duration.ofSeconds(1));
-  }
-
-  private void recoverCluster() throws IOException {
-    RecoveryProcedure.Waiter waiter =
-        new RecoveryProcedure.Waiter() {
-          @Override
-          public void waitUntilDone(CompletableFuture<?> future) {
-            fixture.simulator.runUntil(future::isDone, GroupFixture.TIMEOUT);
-          }
-
-          @Override
-          public void waitFor(Duration duration) {
-            fixture.simulator.runFor(duration);
-          }
-        };
-    Preconditions.checkState(
-        new RecoveryProcedure(fixture.admin, waiter).recoverCluster().needsRecovery());
-    fixture.simulator.runFor(Duration.ofSeconds(5));
+    int groupId = getGroupId();
+    fixture.runOffline(disks -> StoppedDisks.recreatePartition(fixture.simulator, disks, groupId));
   }
 
   private void commitRecords(int recordCount) {

@@ -1,0 +1,66 @@
+package io.verdict.server.coordinator;
+
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.coordinator.format.StateLogEntry;
+import io.verdict.server.coordinator.format.StateRecord;
+import io.verdict.server.coordinator.format.WithheldOutcomes;
+import io.verdict.server.coordinator.state.DataLossHistory;
+import io.verdict.server.coordinator.state.ShardState;
+import io.verdict.server.raft.ProvenPrefix.StoppedReplica;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a recovery needs to know about the replica of a shard on a stopped node.
+ *
+ * @param logTimeMillis the log time at the end of the log
+ * @param tailCommits the commits that follow the stored commit index
+ */
+public record StoredShard(long logTimeMillis, List<TailCommit> tailCommits) {
+  /** A commit that other replicas may have overwritten. */
+  public record TailCommit(
+      long logIndex, TransactionId transactionId, @Nullable String idempotencyKey) {}
+
+  public static StoredShard readShard(int shard, StoppedReplica replica) {
+    long[] logTimeMillis = {ShardState.readLogTimeMillis(shard, replica.readSnapshotState())};
+    List<TailCommit> tailCommits = new ArrayList<>();
+    replica.visitCommands(
+        (payload, index) -> {
+          StateLogEntry entry = StateLogEntry.decodePayload(payload);
+          logTimeMillis[0] = entry.logTimeMillis();
+          for (StateRecord record : entry.records()) {
+            if (index > replica.commitIndex() && record instanceof StateRecord.Commit commit) {
+              tailCommits.add(
+                  new TailCommit(index, commit.transactionId(), commit.idempotencyKey()));
+            }
+          }
+        });
+    return new StoredShard(logTimeMillis[0], tailCommits);
+  }
+
+  public List<TailCommit> listCommitsAfter(long logIndex) {
+    return tailCommits.stream().filter(commit -> commit.logIndex() > logIndex).toList();
+  }
+
+  /**
+   * Returns the command that follows {@code lastIndex}, and withholds the outcomes after {@code
+   * provenIndex}.
+   */
+  public byte[] createLossCommand(
+      StateRecord.DeclareLoss declaration,
+      long provenIndex,
+      long lastIndex,
+      StateRecord.SettleTransactions settlement,
+      RandomGenerator random) {
+    List<TransactionId> withheldIds =
+        listCommitsAfter(provenIndex).stream().map(TailCommit::transactionId).toList();
+    var withholding =
+        new StateRecord.WithholdOutcomes(
+            provenIndex + 1, lastIndex, WithheldOutcomes.createRuns(withheldIds));
+    return DataLossHistory.createLossEntry(
+            logTimeMillis, List.of(declaration, withholding, settlement), random)
+        .encodePayload();
+  }
+}

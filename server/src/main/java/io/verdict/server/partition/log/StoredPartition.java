@@ -1,0 +1,59 @@
+package io.verdict.server.partition.log;
+
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.raft.ProvenPrefix.StoppedReplica;
+import io.verdict.server.raft.Snapshot;
+import io.verdict.server.raft.SnapshotContent;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a recovery needs to know about the replica of a partition on a stopped node.
+ *
+ * @param unmarkedIds the transactions that are open at the commit index, or that a later entry
+ *     writes
+ */
+public record StoredPartition(
+    long endOffset,
+    CompactedCopy.@Nullable MissingOffset missingOffset,
+    List<TransactionId> unmarkedIds) {
+
+  /** Replays {@code replica}, whose retained entries follow {@code baseSnapshot}. */
+  public static StoredPartition readPartition(StoppedReplica replica, Snapshot baseSnapshot) {
+    byte[] snapshot = replica.readSnapshotState();
+    PartitionSnapshot decoded = PartitionSnapshot.decodeSnapshot(snapshot);
+    CompactedCopy copy =
+        new CompactedCopy(
+            decoded.compactedLog(),
+            new OffsetGaps(decoded.gaps()),
+            PartitionSnapshot.splitSnapshot(snapshot).sourceOffsets());
+    Set<TransactionId> unmarkedIds = new LinkedHashSet<>();
+    decoded.base().transactions().forEach(transaction -> unmarkedIds.add(transaction.id()));
+    long[] endOffset = {decoded.base().nextOffset()};
+    replica.visitCommands(
+        (payload, index) -> {
+          copy.applyCommand(payload);
+          for (Object item : PartitionEntries.decodeCommand(payload)) {
+            if (item instanceof PartitionEntries.Write write) {
+              endOffset[0] = write.baseOffset() + write.recordCount();
+              if (write.transactionId() != null) {
+                unmarkedIds.add(write.transactionId());
+              }
+            } else if (item instanceof PartitionEntries.Marker marker
+                && index <= replica.commitIndex()) {
+              unmarkedIds.remove(marker.transactionId());
+            }
+          }
+        });
+    long firstWriteOffset =
+        PartitionSnapshot.decodeSnapshot(SnapshotContent.decode(baseSnapshot).state())
+            .base()
+            .nextOffset();
+    return new StoredPartition(
+        endOffset[0],
+        copy.findMissingOffset(baseSnapshot.index(), firstWriteOffset),
+        List.copyOf(unmarkedIds));
+  }
+}

@@ -1,0 +1,214 @@
+package io.verdict.server.recovery.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Ints;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.LossMessage.Generation;
+import io.verdict.protocol.message.NodeMessage.Evidence;
+import io.verdict.protocol.message.NodeMessage.Founding;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.identity.RestoreMarker;
+import io.verdict.server.recovery.inspect.NodeSummary;
+import io.verdict.server.recovery.inspect.ReplicaSummary;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The summaries of a stopped cluster, checked to be of one history at one time, and to omit no
+ * node.
+ */
+public final class InspectedCluster {
+  private final SortedMap<Integer, NodeSummary> nodes = new TreeMap<>();
+  private final Map<Integer, List<ReplicaSummary>> replicasByGroupId = new TreeMap<>();
+  private final List<Integer> excludedNodeIds;
+  private final SurvivingMetadata metadata;
+
+  /**
+   * Ignores the summaries of {@code excludedNodeIds}.
+   *
+   * @throws UnrecoverableException if the summaries allow no plan
+   */
+  public InspectedCluster(List<NodeSummary> summaries, Set<Integer> excludedNodeIds)
+      throws UnrecoverableException {
+    this.excludedNodeIds = List.copyOf(new TreeSet<>(excludedNodeIds));
+    for (NodeSummary node : summaries) {
+      if (!excludedNodeIds.contains(node.getNodeId())
+          && nodes.put(node.getNodeId(), node) != null) {
+        throw new UnrecoverableException("Node %d was inspected twice".formatted(node.getNodeId()));
+      }
+    }
+    if (nodes.isEmpty()) {
+      throw new UnrecoverableException("No node was inspected, or all are excluded");
+    }
+    for (NodeSummary node : nodes.values()) {
+      checkConsistent(node);
+      for (ReplicaSummary replica : node.replicas()) {
+        replicasByGroupId
+            .computeIfAbsent(replica.groupId(), unused -> new ArrayList<>())
+            .add(replica);
+      }
+    }
+    for (int groupId = GroupIds.METADATA; groupId <= getFounding().shardCount(); groupId++) {
+      if (getGroup(groupId).listSurvivors().isEmpty()) {
+        throw new UnrecoverableException(
+            "No inspected controller has the log of group %d. Inspect every surviving controller, or restore a backup"
+                .formatted(groupId));
+      }
+    }
+    metadata = SurvivingMetadata.selectMetadata(getGroup(GroupIds.METADATA));
+    checkNoNodeIsMissing();
+  }
+
+  /** Returns the transactions that every node's inspection must have searched for. */
+  public List<TransactionId> listUnsettledIds() {
+    return createSettler().listUnsettledIds();
+  }
+
+  /** Returns the nodes that must be inspected again, with {@link #listUnsettledIds}. */
+  public List<Integer> listUnsearchedNodeIds() {
+    List<TransactionId> ids = listUnsettledIds();
+    return listNodes().stream()
+        .filter(node -> !Set.copyOf(node.outcomes().searchedIds()).containsAll(ids))
+        .map(NodeSummary::getNodeId)
+        .toList();
+  }
+
+  OutcomeSettler createSettler() {
+    Map<Integer, OutcomeSettler.LostShard> shards = new TreeMap<>();
+    for (GroupReplicas group : listLostShards()) {
+      shards.put(
+          GroupIds.getShard(group.groupId()),
+          new OutcomeSettler.LostShard(
+              group.findProvenReplica().commitIndex(), List.of(group.selectSurvivor())));
+    }
+    return new OutcomeSettler(listNodes(), shards);
+  }
+
+  List<GroupReplicas> listLostShards() {
+    return IntStream.range(0, getFounding().shardCount())
+        .mapToObj(shard -> getGroup(GroupIds.getShardGroupId(shard)))
+        .filter(group -> !group.hasMajority())
+        .toList();
+  }
+
+  List<NodeSummary> listNodes() {
+    return List.copyOf(nodes.values());
+  }
+
+  @Nullable NodeSummary findNode(int nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  List<Integer> getExcludedNodeIds() {
+    return excludedNodeIds;
+  }
+
+  Founding getFounding() {
+    return requireNonNull(getFirstNode().identity().founding());
+  }
+
+  Generation getGeneration() {
+    return getFirstNode().generation();
+  }
+
+  SurvivingMetadata getMetadata() {
+    return metadata;
+  }
+
+  GroupReplicas getGroup(int groupId) {
+    return new GroupReplicas(groupId, replicasByGroupId.getOrDefault(groupId, List.of()));
+  }
+
+  /** Returns the partitions that have a replica, by group id. */
+  List<GroupReplicas> listStoredPartitions() {
+    return replicasByGroupId.keySet().stream()
+        .filter(GroupIds::isPartition)
+        .map(this::getGroup)
+        .toList();
+  }
+
+  /** Returns null unless some node was restored from a backup. */
+  @Nullable RestoreMarker findRestoreMarker() {
+    return listNodes().stream()
+        .map(NodeSummary::restoreMarker)
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingLong(RestoreMarker::backupWallClockMillis))
+        .orElse(null);
+  }
+
+  private NodeSummary getFirstNode() {
+    return requireNonNull(nodes.get(nodes.firstKey()));
+  }
+
+  private void checkConsistent(NodeSummary node) throws UnrecoverableException {
+    NodeSummary first = getFirstNode();
+    if (!getFounding().equals(node.identity().founding())) {
+      throw new UnrecoverableException(
+          "Nodes %d and %d belong to different clusters"
+              .formatted(first.getNodeId(), node.getNodeId()));
+    }
+    if (node.generation().id() != first.generation().id()) {
+      Map<String, List<Integer>> nodeIdsByGeneration =
+          listNodes().stream()
+              .collect(
+                  Collectors.groupingBy(
+                      each -> Long.toHexString(each.generation().id()),
+                      TreeMap::new,
+                      Collectors.mapping(NodeSummary::getNodeId, Collectors.toList())));
+      throw new UnrecoverableException(
+          ("The nodes are of different generations: %s. Complete the earlier recovery: apply its plan to the"
+                  + " nodes that missed it, and start them. Or exclude those nodes")
+              .formatted(nodeIdsByGeneration));
+    }
+    for (NodeSummary witness : nodes.values()) {
+      Evidence evidence =
+          witness.positions().evidenceByDirectoryId().get(node.identity().directoryId());
+      if (evidence != null && !node.identity().containsPosition(evidence)) {
+        throw new UnrecoverableException(
+            ("Node %d has seen a later state of node %d than its summary has. Stop every node and inspect"
+                    + " all of them again. If that changes nothing, node %2$d has an old copy of its data directory: exclude it")
+                .formatted(witness.getNodeId(), node.getNodeId()));
+      }
+    }
+  }
+
+  /**
+   * Any node that the plan does not see may have later entries, so the operator must give it up.
+   */
+  private void checkNoNodeIsMissing() throws UnrecoverableException {
+    Set<Integer> nodeIds = new TreeSet<>();
+    metadata.image().getBrokers().forEach(broker -> nodeIds.add(broker.nodeId()));
+    for (int groupId : replicasByGroupId.keySet()) {
+      if (!metadata.isDeleted(groupId)) {
+        nodeIds.addAll(Ints.asList(getGroup(groupId).getMembership().getNodeIds()));
+      }
+    }
+    for (NodeSummary node : nodes.values()) {
+      if (node.location() != null) {
+        node.location().controllers().forEach(controller -> nodeIds.add(controller.nodeId()));
+      }
+      if (metadata.isOutdated()) {
+        nodeIds.addAll(node.positions().addressByNodeId().keySet());
+      }
+    }
+    nodeIds.removeAll(nodes.keySet());
+    excludedNodeIds.forEach(nodeIds::remove);
+    if (!nodeIds.isEmpty()) {
+      throw new UnrecoverableException(
+          ("Nodes %s were not inspected, and may have later entries. Inspect each of them, or give up"
+                  + " its data with --exclude-node")
+              .formatted(nodeIds));
+    }
+  }
+}
