@@ -5,6 +5,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.compaction.PartitionCleaner;
+import io.verdict.server.runtime.MemoryUse;
 import io.verdict.testkit.history.CheckResult;
 import io.verdict.testkit.history.Event;
 import io.verdict.testkit.history.Event.Api;
@@ -14,6 +15,7 @@ import io.verdict.testkit.history.HistoryChecker;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -54,6 +56,16 @@ public final class ClusterSimulation {
 
   private static final List<String> CHECKOUT_TOPICS =
       List.of(Topics.PERMANENT.get(0), Topics.PERMANENT.get(1), Topics.TEMPORARY);
+
+  /** The budgets that idle producers and readers keep using. */
+  private static final EnumSet<MemoryUse> LASTING_MEMORY_USES =
+      EnumSet.of(
+          MemoryUse.SEQUENCES,
+          MemoryUse.OPEN_TRANSACTIONS,
+          MemoryUse.PRODUCER_CHECKS,
+          MemoryUse.REMOTE_CLIENTS,
+          MemoryUse.KAFKA_REQUESTS,
+          MemoryUse.KAFKA_RESPONSES);
 
   final RunContext context;
   final SimulatedCluster cluster;
@@ -123,6 +135,7 @@ public final class ClusterSimulation {
       simulation.auditAnswers();
       simulation.compaction.checkLatestValues(READ_TIMEOUT);
       simulation.checkHistory();
+      simulation.checkMemoryIsReleased();
     } catch (AssertionError | RuntimeException violation) {
       failure = String.valueOf(violation.getMessage());
       context.writeTrace(
@@ -206,6 +219,20 @@ public final class ClusterSimulation {
     startReader(/* readsFollowers= */ context.drawEvent(0.5));
     waitUntilConverged();
     context.waitUntil("the readers reach the end", READ_TIMEOUT, this::haveReadersReachedEnd);
+  }
+
+  /** A leaked reservation would make a node refuse work until it restarts. */
+  private void checkMemoryIsReleased() {
+    for (MemoryUse use : EnumSet.complementOf(LASTING_MEMORY_USES)) {
+      for (SimulatedNode node : cluster.nodes) {
+        context.waitUntil(
+            "an idle node has released its budget " + use,
+            READ_TIMEOUT,
+            () ->
+                node.getLoops().stream()
+                    .allMatch(loop -> loop.context().getBudget(use).getUsedBytes() == 0));
+      }
+    }
   }
 
   private void startReader(boolean readsFollowers) {
