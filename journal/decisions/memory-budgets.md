@@ -63,6 +63,19 @@ The sizes per item are estimates from the objects' fields. "Before" is release 0
 
 `maxPendingRequests` remains as a cap on each shard's budgets, because it also bounds a queue's delay.
 
+## On real processes
+
+Each row is one run per version, on a busy machine.
+
+| Load | Release 0.3.0 | With budgets |
+|---|---|---|
+| 5,000 checkouts/s of three 20 KB records, 512 MiB brokers | two brokers exit | none exits; nor with 256 MiB |
+| 4,000 producers on 1,500 partitions, 384 MiB | a node exits | none exits, and the history check passes. The cluster restarts, with 119 MB live on a broker |
+| 400 connections open new transactional ids for 35 s, 128 MiB controller | it exits after 28,994 | 31,444 open, as idle ones are closed |
+
+The other budgets were reached only in the simulator or in tests, and `REMOTE_CLIENTS`, `FORWARDED_MESSAGES`, `SHARD_MESSAGES` and the shared pool by no test on purpose.
+Every seed ends with a check that idle nodes have released their request budgets.
+
 ## Still outside a budget
 
 - Consumer offsets (1/3 of the heap), HTTP bodies and native connections have budgets of their own, outside the pool. With the pool, the sequences and the cache they add up to more than the heap.

@@ -10,4 +10,5 @@
 - **Review:** an independent reviewer confirmed that the former check was wrong, since no promise limits a pass's duration. The first replacement tested the lag only at the deadline, and accepted a follower that stalled from 24.3 s to 45 s. The reviewer approved it on the condition that every later poll tests the lag, as it now does.
 - **Cost:** the check accepts compaction that continues for 25 to 50 s after the faults.
 - **Limits:** like the former check, it accepts a cleaner that repeats short passes forever. About 6% of the seeds with such a long pass can still fail falsely, if another group's indexes differ at the deadline.
+- **Later runs:** the seed passes on release 0.3.0, and with the memory budgets of 0.4.0.
 - **Test:** `ConvergenceCheckTest`. It also shows that a stalled follower and a longer pass are rejected.

@@ -13,5 +13,6 @@
   | `TOO_MANY_PRODUCERS` | 1,200 to 1,900 | 0.5 to 1.4 s | 1,100 to 2,500 |
 
   At the limit of 1.4 million slots, a broker had 199 MB live, of which 78 MB were `long[]`.
-- **Open:** the state still grows with producers × partitions. A closed producer's slots are freed by a sweep every five minutes, even at the limit. A client of 0.3.0 gets `OVERLOADED`.
+- **Open:** the state still grows with producers × partitions. If a fleet that is far too large starts at once, no producer gets all its partitions, and few transactions commit:
+  under 1% in a simulation of 10,000 producers on 1,500 partitions. A closed producer's slots are freed by a sweep every five minutes, even at the limit. A client of 0.3.0 gets `OVERLOADED`.
 - **Tests:** `PartitionMemoryTest`, `SequenceBudgetTest`, `SequenceTableTest`; planted bug `sequence-budget-ignores-followers`.
