@@ -4,9 +4,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.metadata.AdminOperation;
-import io.verdict.protocol.net.Versions;
-import io.verdict.server.node.ComponentConfigs;
-import io.verdict.server.wal.StorageConfig;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
@@ -160,28 +157,8 @@ class StockTransactionTimeoutTest {
     assertThat(leader.findPartition(getGroupId()).getLastStableOffset()).isEqualTo(1);
   }
 
-  /** In cluster version 2 only the partition enforces the timeout. */
-  private void beginTransactionInVersion2() {
-    ComponentConfigs defaults = ClusterPlan.createDefault(3, 3, 1).components();
-    var components =
-        new ComponentConfigs(
-            StorageConfig.TINY,
-            defaults.raft(),
-            defaults
-                .controller()
-                .withSettings(Versions.V2, defaults.controller().minBalancedWriteRate()),
-            defaults.coordinator(),
-            defaults.broker());
-    scenario = Scenario.startCluster(new ClusterPlan(3, 3, 0, 3, 1, components));
-    client = new BlockingKafkaClient(scenario, /* isJava= */ true);
-    producer = client.initializeProducer(TRANSACTIONAL_ID, TIMEOUT);
-    beginTransaction();
-  }
-
   @Test
   void includesPausesOfOneBrokerAtATime() {
-    beginTransactionInVersion2();
-
     for (int round = 0; round < 12; round++) {
       scenario.cluster.brokers.get(round % 3).getProcess().pauseFor(Duration.ofMillis(4_200));
       scenario.runFor(Duration.ofMillis(4_800));
@@ -193,8 +170,6 @@ class StockTransactionTimeoutTest {
 
   @Test
   void includesPausesOfHealthyBrokers() {
-    beginTransactionInVersion2();
-
     for (int round = 0; round < 375; round++) {
       scenario.cluster.brokers.forEach(
           broker -> broker.getProcess().pauseFor(Duration.ofMillis(100)));

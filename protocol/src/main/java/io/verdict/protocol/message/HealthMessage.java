@@ -8,7 +8,7 @@ import io.verdict.protocol.metadata.PartitionSummary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Messages of the health check, from wire version 2. None influences a node's behavior. */
+/** Messages of the health check. None influences a node's behavior. */
 public sealed interface HealthMessage extends Message {
 
   /** Asks the receiving node what it observes. */

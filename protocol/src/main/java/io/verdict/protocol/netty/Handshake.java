@@ -20,7 +20,7 @@ sealed interface Handshake {
   /** Negative, so it is not the size of a Kafka request; nor does a TLS record start with it. */
   int MAGIC = 0xD656_5244;
 
-  int MIN_WIRE_VERSION = Versions.V1;
+  int MIN_WIRE_VERSION = Versions.OLDEST;
   int MAX_WIRE_VERSION = Versions.LATEST;
   int MAX_FRAME_BYTES = 4096;
 

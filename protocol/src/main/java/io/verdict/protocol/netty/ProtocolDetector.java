@@ -205,7 +205,8 @@ final class ProtocolDetector extends ByteToMessageDecoder {
     int wireVersion = peer.wireVersion();
     String conflict =
         wireVersion < Math.max(hello.minWireVersion(), Handshake.MIN_WIRE_VERSION)
-            ? "No common wire version: the initiator supports %d to %d, the acceptor %d to %d"
+            ? ("No common wire version: the initiator supports %d to %d, the acceptor %d to %d."
+                    + " Upgrade the client or node with the lower version; release 0.3 has version 3")
                 .formatted(
                     hello.minWireVersion(),
                     hello.maxWireVersion(),

@@ -9,7 +9,6 @@ import io.verdict.protocol.message.TunnelMessage;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
-import io.verdict.protocol.net.Versions;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -82,10 +81,7 @@ final class NetworkPath {
   /** Returns a connection that can carry a tunnel, or null. */
   @Nullable Connection findCarrier() {
     Channel channel = findOpenChannel();
-    return channel != null
-            && probe == null
-            && !isOverdue
-            && channel.connection.supportsVersion(Versions.V2)
+    return channel != null && probe == null && !isOverdue && channel.connection.isOpen()
         ? channel.connection
         : null;
   }

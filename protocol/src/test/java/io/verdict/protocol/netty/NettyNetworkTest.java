@@ -27,6 +27,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.net.TransportRules;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.TransactionId;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -51,6 +52,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -268,10 +270,13 @@ class NettyNetworkTest {
     assertThat(serverHandler.messages.take()).isEqualTo(new StartupQuery());
   }
 
-  @Test
-  void rejectsUnsupportedWireVersions() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"1, 2", "98, 99"})
+  void rejectsUnsupportedWireVersions(int minVersion, int maxVersion) throws Exception {
     try (Socket socket = new Socket(address.host(), address.port())) {
-      assertThat(exchangeHandshake(socket, 98, 99)).isInstanceOf(Handshake.Rejection.class);
+      assertThat(exchangeHandshake(socket, minVersion, maxVersion))
+          .asString()
+          .contains("No common wire version");
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
   }
@@ -304,13 +309,13 @@ class NettyNetworkTest {
   void closesClientWhosePartialFrameExceedsTheNodeLimit() throws Exception {
     server.setClientLimits(new ClientLimits(10, 10_000, 1_000));
     try (Socket socket = new Socket(address.host(), address.port())) {
-      exchangeHandshake(socket, 1, 1);
+      exchangeHandshake(socket, Versions.OLDEST, Versions.LATEST);
       socket.getOutputStream().write(ByteBuffer.allocate(30_000).putInt(1 << 20).array());
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
     // The closed connection's bytes are released, so a frame below the limit still fits.
     try (Socket socket = new Socket(address.host(), address.port())) {
-      exchangeHandshake(socket, 1, 1);
+      exchangeHandshake(socket, Versions.OLDEST, Versions.LATEST);
       socket.getOutputStream().write(ByteBuffer.allocate(20_000).putInt(1 << 20).array());
       socket.setSoTimeout(300);
       assertThatThrownBy(() -> socket.getInputStream().read())
@@ -328,7 +333,9 @@ class NettyNetworkTest {
     try (Socket unfinished = new Socket(address.host(), address.port());
         Socket refused = new Socket(address.host(), address.port())) {
       assertThat(refused.getInputStream().read()).isEqualTo(-1);
-      assertThat(exchangeHandshake(unfinished, 1, 1)).asString().contains("file descriptor limit");
+      assertThat(exchangeHandshake(unfinished, Versions.OLDEST, Versions.LATEST))
+          .asString()
+          .contains("file descriptor limit");
     }
   }
 

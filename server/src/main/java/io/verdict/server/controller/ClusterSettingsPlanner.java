@@ -27,13 +27,10 @@ record ClusterSettingsPlanner(
 
   List<Change> planChanges() {
     int currentVersion = metadata.getClusterVersion();
-    int version =
-        currentVersion >= maxClusterVersion
-            ? currentVersion
-            : Math.max(currentVersion, findCommonVersion());
+    int version = Math.max(currentVersion, Math.min(maxClusterVersion, findCommonVersion()));
     if (version > currentVersion) {
       LOG.info("Raising the cluster version from {} to {}", currentVersion, version);
-    } else if (version < Versions.V2 || cluster.getTiming().equals(metadata.getTiming())) {
+    } else if (cluster.getTiming().equals(metadata.getTiming())) {
       return List.of();
     }
     return List.of(new SetClusterSettings(version, cluster.getTiming()));
@@ -50,7 +47,9 @@ record ClusterSettingsPlanner(
 
   /** An upgrade passes through every version, so that only adjacent ones meet in a transition. */
   private int getNextVersion() {
-    return metadata.getVersion() == 0 ? maxClusterVersion : metadata.getClusterVersion() + 1;
+    return metadata.getVersion() == 0
+        ? maxClusterVersion
+        : Math.max(Versions.OLDEST, metadata.getClusterVersion() + 1);
   }
 
   /** An unreachable node may run an older release, unless the cluster has just been founded. */
@@ -62,7 +61,7 @@ record ClusterSettingsPlanner(
     if (metadata.getVersion() == 0) {
       return Versions.LATEST;
     }
-    // The shards do not wait for it either, and declare the restore with a record of version 2.
-    return isRestored ? Versions.V2 : Versions.V1;
+    // An older node cannot connect, so the data of an older version is migrated without it.
+    return Versions.OLDEST;
   }
 }

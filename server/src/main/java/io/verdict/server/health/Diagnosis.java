@@ -171,17 +171,15 @@ public final class Diagnosis {
   }
 
   private void checkVersion() {
-    // The survey's metadata may predate a declared loss, which ends version 1.
-    if (cluster.hasQuorum()
-        && cluster.clusterVersion() < Versions.V2
-        && survey.loss().lossesByShard().isEmpty()) {
+
+    if (cluster.hasQuorum() && cluster.clusterVersion() < Versions.OLDEST) {
       problems.add(
           new Problem(
               Kind.OLD_CLUSTER_VERSION,
               null,
-              ("The cluster version is %d, so producers of this release cannot open. It rises once every registered"
-                      + " node is up and upgraded, unless cluster.version.max limits it.")
-                  .formatted(cluster.clusterVersion())));
+              ("The cluster version is %d, but a rolling upgrade to this release and its producers need %d. It rises once every"
+                      + " registered node is up and runs release 0.3, unless cluster.version.max limits it.")
+                  .formatted(cluster.clusterVersion(), Versions.OLDEST)));
     }
   }
 

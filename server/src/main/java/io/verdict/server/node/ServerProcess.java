@@ -70,6 +70,7 @@ public final class ServerProcess {
         new NettyNetwork("node", loopCount, getMaxPacingInterval(config), exit::haltProcess);
     network.setAuthenticator(authenticator);
     network.setClientLimits(clientLimits);
+    UpgradeCheck.checkRunningControllers(network.getLoops().get(0), config);
     FaultInjector faults =
         settings.getBoolean(Setting.FAULT_INJECTION_ENABLE)
             ? new FaultInjector(network, disk)
