@@ -166,20 +166,12 @@ final class TopicCommand {
     return new TopicDescription(topic.name(), topic.topicId(), topic.configs(), partitions);
   }
 
-  /**
-   * Returns which groups a node leads with a quorum: none if it is silent, any if it cannot tell.
-   */
+  /** Returns which groups a node leads with a quorum: none if it is silent. */
   private static CompletableFuture<IntPredicate> queryQuorums(VerdictAdmin admin, int nodeId) {
     return new ToolRequests(admin)
         .getGroupStates(nodeId)
         .<IntPredicate>thenApply(
-            states -> {
-              if (states.isEmpty()) {
-                return groupId -> true;
-              }
-              return states.get().ledGroups().stream().map(LedGroup::groupId).collect(toSet())
-                  ::contains;
-            })
+            states -> states.ledGroups().stream().map(LedGroup::groupId).collect(toSet())::contains)
         .completeOnTimeout(groupId -> false, RESPONSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .exceptionally(failure -> groupId -> false);
   }

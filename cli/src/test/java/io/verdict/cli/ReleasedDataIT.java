@@ -191,7 +191,7 @@ class ReleasedDataIT {
               Committed.class,
               committed ->
                   assertThat(committed.positions().get(0).offset())
-                      .isBetween(6L, followsLoss ? Long.MAX_VALUE : 6L));
+                      .isBetween(followsLoss ? 7L : 6L, followsLoss ? Long.MAX_VALUE : 6L));
       assertThat(producer.commitRecords(phase + ".committed-key", records))
           .isInstanceOfSatisfying(
               Committed.class, committed -> assertThat(committed.duplicate()).isTrue());

@@ -85,17 +85,17 @@ public record ToolRequests(VerdictAdmin admin) {
         () -> admin.startCall((calls, call) -> calls.readDecisions(call, shard, copy)));
   }
 
-  /** Asks one node what it observes. It needs cluster version 2. */
+  /** Asks one node what it observes. */
   public CompletableFuture<NodeHealth> getNodeHealth(int nodeId) {
     return admin.startCall((calls, call) -> calls.getNodeHealth(call, nodeId));
   }
 
-  /** Asks one node which groups it leads. The result is empty for a node of an older release. */
-  public CompletableFuture<Optional<GroupStates>> getGroupStates(int nodeId) {
+  /** Asks one node which groups it leads. */
+  public CompletableFuture<GroupStates> getGroupStates(int nodeId) {
     return admin.startCall((calls, call) -> calls.getGroupStates(call, nodeId));
   }
 
-  /** Counts all partitions, or below cluster version 3 those that this client may describe. */
+  /** Counts all partitions, including those that this client may not describe. */
   public PartitionSummary getPartitionSummary() {
     return admin.awaitCall(() -> admin.startCall(AdminCalls::getPartitionSummary));
   }

@@ -144,7 +144,7 @@ public sealed interface ControllerMessage extends Message {
    * Answers {@link Poll}. Every later announcement on this connection was created after {@code
    * requestNanos}.
    *
-   * @param intervalMillis the minimum time between two polls of a subscriber
+   * @param intervalMillis unused since wire version 2
    */
   @Tag(14)
   record PollResponse(long requestNanos, int intervalMillis) implements ControllerMessage {}

@@ -108,8 +108,8 @@ public sealed interface CoordinatorMessage extends Message {
   record NumberedStatus(long requestId, TransactionStatus status) implements CoordinatorMessage {}
 
   /**
-   * Replaces the {@link TransactionStatus} of a commit, for a producer of wire version 2, if no
-   * partition is known to have deferred the transaction.
+   * Replaces the {@link TransactionStatus} of a commit, if no partition is known to have deferred
+   * the transaction.
    *
    * @param horizonMillis the acknowledged offsets are final if the producer knew a later log time
    *     of the shard before its first write
@@ -209,17 +209,10 @@ public sealed interface CoordinatorMessage extends Message {
       implements CoordinatorMessage {}
 
   /**
-   * As {@link CommitTransaction}. If the key may have had a commit that the shard no longer stores,
-   * the answer is EXPIRED or OUTCOME_LOST, and the transaction is aborted.
-   */
-  @Tag(60)
-  record CommitDatedTransaction(CommitTransaction commit, KeyAge keyAge)
-      implements CoordinatorMessage {}
-
-  /**
-   * As {@link CommitTransaction}, or with {@code keyAge} as {@link CommitDatedTransaction}, but
-   * aborts an undecided transaction once the shard's log time exceeds {@code
-   * deadlineLogTimeMillis}. Needs cluster version 3.
+   * As {@link CommitTransaction}, but aborts an undecided transaction once the shard's log time
+   * exceeds {@code deadlineLogTimeMillis}. With {@code keyAge}, if the key may have had a commit
+   * that the shard no longer stores, the answer is EXPIRED or OUTCOME_LOST, and the transaction is
+   * aborted.
    */
   @Tag(151)
   record CommitWithDeadline(
@@ -329,7 +322,7 @@ public sealed interface CoordinatorMessage extends Message {
 
   /**
    * A broker asks a home shard for an epoch's first transaction that is not committed. The requests
-   * of Kafka's transaction protocol V1 belong to it. Needs cluster version 2.
+   * of Kafka's transaction protocol V1 belong to it.
    */
   @Tag(80)
   record GetCurrentTransaction(long requestId, long producerId, int epoch)
@@ -492,28 +485,7 @@ public sealed interface CoordinatorMessage extends Message {
   record TransactionOwner(long requestId, ErrorCode error, String principal)
       implements CoordinatorMessage {}
 
-  /** Sent only by wire version 1: asks a producer to send its commits as {@link RelayCommit}. */
-  @Tag(29)
-  record RelayAdvice(int shard, int durationMillis) implements CoordinatorMessage {}
-
-  /** Asks a broker to pass {@code commit} on to the shard's leader, and the answer back. */
-  @Tag(30)
-  record RelayCommit(CommitTransaction commit) implements CoordinatorMessage {}
-
-  /**
-   * Carries a {@link RelayCommit} from the broker to the shard's leader.
-   *
-   * @param requesterId names the connection on which the broker received it
-   * @param clientPrincipal the client that the leader must authorize
-   */
-  @Tag(31)
-  record RelayedCommit(long requesterId, String clientPrincipal, CommitTransaction commit)
-      implements CoordinatorMessage, NodeOnly {}
-
-  /** Carries the answer to a {@link RelayedCommit}. */
-  @Tag(32)
-  record RelayedStatus(long requesterId, TransactionStatus status)
-      implements CoordinatorMessage, NodeOnly {}
+  // Releases 0.1 and 0.2 used tags 29 to 32 and 60.
 
   /** Sent to a shard's leader by a follower without space for entries, from wire version 3. */
   @Tag(120)

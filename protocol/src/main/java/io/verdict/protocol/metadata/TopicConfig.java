@@ -37,8 +37,7 @@ public record TopicConfig(
   private static final Pattern CLEANUP_POLICY =
       Pattern.compile("(compact|delete)(\\s{0,8},\\s{0,8}(compact|delete))?");
   private static final Pattern TOPIC_NAME = Pattern.compile("(?!\\.{1,2}$)[a-zA-Z0-9._-]{1,249}");
-  private static final List<String> COMPACTION_KEYS =
-      List.of("delete.retention.ms", "min.cleanable.dirty.ratio", "min.compaction.lag.ms");
+
   private static final long DAY_MILLIS = 24 * 3_600_000L;
   private static final long WEEK_MILLIS = 7 * DAY_MILLIS;
   public static final TopicConfig DEFAULT =
@@ -87,12 +86,6 @@ public record TopicConfig(
         parseNumber(values, "delete.retention.ms", 0, Long.MAX_VALUE),
         parseNumber(values, "min.compaction.lag.ms", 0, Long.MAX_VALUE),
         parseRatio(values, "min.cleanable.dirty.ratio"));
-  }
-
-  /** Returns whether the normalized {@code configs} need cluster version 2. */
-  public static boolean hasCompactionSettings(Map<String, String> configs) {
-    return !configs.getOrDefault("cleanup.policy", "delete").equals("delete")
-        || COMPACTION_KEYS.stream().anyMatch(configs::containsKey);
   }
 
   /** Returns whether retention deletes a record of {@code ageMillis}. */

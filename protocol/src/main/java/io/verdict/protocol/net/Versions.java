@@ -11,7 +11,7 @@ public final class Versions {
   public static final int V3 = 3;
   public static final int V4 = 4;
 
-  /** The lowest version that this release speaks and writes. It still reads the data of all. */
+  /** The lowest version that this release speaks and writes. It reads the data of lower ones. */
   public static final int OLDEST = V3;
 
   public static final int LATEST = V4;

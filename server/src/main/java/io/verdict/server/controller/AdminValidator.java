@@ -25,7 +25,6 @@ import io.verdict.protocol.metadata.PartitionChanges;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.protocol.metadata.TopicMetadata;
-import io.verdict.protocol.net.Versions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -246,19 +245,18 @@ final class AdminValidator {
     PartitionChanges placement = new PartitionChanges();
     ReassignmentPlanner.setTargets(placement, partition, targetNodeIds);
     List<Change> changes = placement.toChanges();
-    if (metadata.getClusterVersion() >= Versions.V3) {
-      List<Integer> previousIds = metadata.getAddingReplicaIds(partition.groupId());
-      changes.add(
-          new SetAddingReplicas(
-              partition.groupId(),
-              Arrays.stream(targetNodeIds)
-                  .filter(
-                      nodeId ->
-                          previousIds.contains(nodeId)
-                              || !NodeIds.contains(partition.replicaNodeIds(), nodeId))
-                  .boxed()
-                  .toList()));
-    }
+
+    List<Integer> previousIds = metadata.getAddingReplicaIds(partition.groupId());
+    changes.add(
+        new SetAddingReplicas(
+            partition.groupId(),
+            Arrays.stream(targetNodeIds)
+                .filter(
+                    nodeId ->
+                        previousIds.contains(nodeId)
+                            || !NodeIds.contains(partition.replicaNodeIds(), nodeId))
+                .boxed()
+                .toList()));
     return changes;
   }
 
@@ -318,11 +316,7 @@ final class AdminValidator {
         throw createInvalidRequest(
             "Topic '" + topicName + "' always keeps its latest records; omit cleanup.policy");
       }
-      if (TopicConfig.hasCompactionSettings(configs)
-          && metadata.getClusterVersion() < Versions.V2) {
-        throw createInvalidRequest(
-            "Compaction settings need cluster version 2; upgrade every node");
-      }
+
       return configs;
     } catch (IllegalArgumentException e) {
       throw createInvalidRequest(String.valueOf(e.getMessage()));

@@ -19,10 +19,9 @@ import org.slf4j.LoggerFactory;
  * Raises the cluster version once every node supports it, and publishes the timing for clients.
  *
  * @param maxClusterVersion the operator's limit, which keeps a downgrade possible
- * @param isRestored whether this controller was restored from a backup
  */
 record ClusterSettingsPlanner(
-    ClusterView cluster, ClusterMetadata metadata, int maxClusterVersion, boolean isRestored) {
+    ClusterView cluster, ClusterMetadata metadata, int maxClusterVersion) {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterSettingsPlanner.class);
 
   List<Change> planChanges() {

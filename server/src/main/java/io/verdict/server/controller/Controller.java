@@ -239,7 +239,7 @@ public final class Controller {
               liveness,
               traffic,
               new ClusterSettingsPlanner(
-                  context.cluster(), state.getImage(), config.maxClusterVersion(), restore != null),
+                  context.cluster(), state.getImage(), config.maxClusterVersion()),
               restore,
               deletionBarrier,
               config,

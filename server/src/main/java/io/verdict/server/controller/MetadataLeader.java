@@ -315,7 +315,6 @@ final class MetadataLeader {
   private @Nullable TopicMetadata findUnmarkedTopic(AdminRequest request) {
     TopicMetadata topic =
         request.operation() instanceof AdminOperation.DeleteTopic deletion
-                && state.getImage().getClusterVersion() >= Versions.V3
             ? state.getImage().getTopic(deletion.name())
             : null;
     return topic == null || deletionBarrier.isMarked(topic) ? null : topic;
@@ -362,7 +361,7 @@ final class MetadataLeader {
   private List<Change> listImpairmentChanges() {
     List<Impairment> previous = state.getImage().getImpairments();
     List<Impairment> current = liveness.listImpairments();
-    if (current.equals(previous) || state.getImage().getClusterVersion() < Versions.V2) {
+    if (current.equals(previous)) {
       return List.of();
     }
     for (Impairment impairment : current) {
@@ -434,7 +433,7 @@ final class MetadataLeader {
             .flatMapToInt(change -> Arrays.stream(((SetTopic) change).topic().groupIds()))
             .map(groupId -> groupId + 1)
             .reduce(0, Math::max);
-    if (endGroupId > image.getUnreservedGroupId() && image.getClusterVersion() >= Versions.V3) {
+    if (endGroupId > image.getUnreservedGroupId()) {
       appendEntry(null, List.of(new MetadataDelta.ReserveGroupIds(endGroupId)));
       nextEntry = new PlannedEntry(changes, queued);
       return;

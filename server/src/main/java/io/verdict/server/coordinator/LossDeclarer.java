@@ -1,11 +1,9 @@
 package io.verdict.server.coordinator;
 
-import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Versions;
-import io.verdict.server.coordinator.format.StateLogEntry;
 import io.verdict.server.coordinator.format.StateRecord;
 import io.verdict.server.coordinator.state.DataLossHistory;
 import io.verdict.server.coordinator.state.ShardState;
@@ -47,21 +45,15 @@ record LossDeclarer(LoopContext context, Replica replica, LossPolicy policy) {
       StateRecord.WithholdOutcomes withholding,
       StateRecord.@Nullable SettleTransactions settlement) {
     long logTimeMillis = UnappliedTail.readTail(replica, state).logTimeMillis();
-    int version = selectVersion(state);
-    if (version < Versions.V2) {
-      return new StateLogEntry(logTimeMillis, 0, 0, List.of(new StateRecord.RecoverShard()))
-          .encodePayload();
-    }
+
     RestorePoint point = policy.restorePoint();
     long wallClockMillis =
         Math.max(
             context.loop().getWallClockMillis(), point == null ? 0 : point.backupWallClockMillis());
     List<StateRecord> records = new ArrayList<>();
     records.add(new StateRecord.DeclareLoss(replica.getTerm(), wallClockMillis));
-    if (version >= Versions.V3) {
-      records.add(withholding);
-    }
-    if (version >= Versions.V4 && settlement != null) {
+    records.add(withholding);
+    if (settlement != null && selectVersion() >= Versions.V4) {
       records.add(settlement);
     }
     return DataLossHistory.createLossEntry(logTimeMillis, records, context.loop().getRandom())
@@ -72,24 +64,14 @@ record LossDeclarer(LoopContext context, Replica replica, LossPolicy policy) {
    * Returns the version of the declaration. A rise of the cluster version may be among the lost
    * entries, so only the operator's limit or a running node of an older release lowers it.
    */
-  int selectVersion(ShardState state) {
+  private int selectVersion() {
     ClusterMetadata metadata = context.cluster().getMetadata();
     int version = policy.maxClusterVersion();
     for (ClusterDescription.Controller controller :
         Objects.requireNonNull(context.cluster().getDescription()).controllers()) {
       version = Math.min(version, getWireVersion(controller.nodeId(), replica.getGroupId()));
     }
-    // A declared loss also enables the producer ids of version 2, which brokers must decode.
-    if (metadata.getBrokers().stream()
-        .anyMatch(
-            broker -> getWireVersion(broker.nodeId(), GroupIds.FIRST_PARTITION) == Versions.V1)) {
-      version = Versions.V1;
-    }
-    if (!state.getWithheldOutcomes().isEmpty()) {
-      version = Math.max(version, Versions.V3);
-    } else if (!state.getLossHistory().isEmpty()) {
-      version = Math.max(version, Versions.V2);
-    }
+
     return Math.max(version, metadata.getClusterVersion());
   }
 

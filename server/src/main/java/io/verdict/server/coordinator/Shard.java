@@ -1,14 +1,12 @@
 package io.verdict.server.coordinator;
 
 import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.CommittedKeyHorizon;
 import io.verdict.protocol.message.CoordinatorMessage.GetKeyHorizon;
 import io.verdict.protocol.message.DecisionReadMessage.DecisionRead;
 import io.verdict.protocol.message.LossMessage;
 import io.verdict.protocol.net.Connection;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.decision.BrokerLinks;
@@ -36,8 +34,6 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's replica of one shard of the state log. */
 final class Shard implements StateMachine {
-
-  private static final ThrottledLog UPGRADE_WAITS = new ThrottledLog(Shard.class);
 
   final DeferralMarker deferralMarker;
   final OrphanedTransactions orphanedTransactions;
@@ -143,8 +139,7 @@ final class Shard implements StateMachine {
     if (leader == null || start == null || !replica.isLeader()) {
       return;
     }
-    if (start.isRollbackUndeclared(report.run(), state.getLossHistory())
-        && lossDeclarer.selectVersion(state) >= Versions.V2) {
+    if (start.isRollbackUndeclared(report.run(), state.getLossHistory())) {
       onLeadershipLost();
       declarationIndex =
           replica.appendEntry(
@@ -242,7 +237,6 @@ final class Shard implements StateMachine {
   @Override
   public byte @Nullable [] createFirstCommand() {
     return lossDeclarer.isRestoreUndeclared(state)
-            && lossDeclarer.selectVersion(state) >= Versions.V2
         ? lossDeclarer.createRestoreCommand(state)
         : null;
   }
@@ -273,7 +267,7 @@ final class Shard implements StateMachine {
   /** The refused entries carry the key horizon, which may free the disk. */
   @Override
   public void onAppendWithoutSpace(Connection leaderConnection) {
-    if (leaderConnection.supportsVersion(Versions.V3)) {
+    if (leaderConnection.isOpen()) {
       leaderConnection.send(new GetKeyHorizon(state.getShard(), replica.getTerm()));
     }
   }
@@ -313,12 +307,7 @@ final class Shard implements StateMachine {
     onLeadershipLost();
     deferralMarker.onLeadershipGained();
     if (lossDeclarer.isRestoreUndeclared(state)) {
-      byte[] command = createFirstCommand();
-      if (command == null) {
-        UPGRADE_WAITS.logEvent(() -> "A restored shard serves only once no node runs release 0.1");
-      } else {
-        declarationIndex = replica.appendEntry(command);
-      }
+      declarationIndex = replica.appendEntry(lossDeclarer.createRestoreCommand(state));
       return;
     }
     leader = ShardLeader.startTerm(context, replica, state, store, brokers, deferralMarker, config);

@@ -85,7 +85,7 @@ public record SurveyCollector(VerdictAdmin admin, Duration responseTimeout) {
         limitWait(new ToolRequests(admin).getNodeHealth(nodeId));
     CompletableFuture<Optional<NodeStatus>> statusResponse =
         limitWait(new ToolRequests(admin).getNodeStatusAsync(nodeId));
-    CompletableFuture<Optional<Optional<GroupStates>>> groupsResponse =
+    CompletableFuture<Optional<GroupStates>> groupsResponse =
         limitWait(new ToolRequests(admin).getGroupStates(nodeId));
     return CompletableFuture.allOf(statusResponse, healthResponse, groupsResponse)
         .thenApply(
@@ -98,7 +98,7 @@ public record SurveyCollector(VerdictAdmin admin, Duration responseTimeout) {
                                 nodeId,
                                 statusResponse.join().orElse(null),
                                 healthResponse.join().orElse(null),
-                                groups.orElse(null)))
+                                groups))
                     .orElseGet(() -> new Node(nodeId, null, null, null)));
   }
 

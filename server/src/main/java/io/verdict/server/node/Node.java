@@ -9,7 +9,6 @@ import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Peer;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.routing.TunnelAcceptor;
 import io.verdict.protocol.timing.NodeTiming;
 import io.verdict.runtime.KeyValueStore;
@@ -248,13 +247,13 @@ public final class Node {
   private LossPolicy createLossPolicy() {
     int maxVersion = components.controller().maxClusterVersion();
     RestoreMarker marker = directory.getRestoreMarker();
-    // Version 1 cannot record a restore, and would report lost commits as aborted.
+
     return marker == null
         ? new LossPolicy(null, maxVersion)
         : new LossPolicy(
             new RestorePoint(
                 marker.backupWallClockMillis(), marker.lastTerms(), restoreSettlements),
-            Math.max(maxVersion, Versions.V2));
+            maxVersion);
   }
 
   private NodeLoop createComponents(int loopIndex, Founding founding) {
@@ -306,15 +305,7 @@ public final class Node {
       if (loopIndex == 0) {
         controller =
             new Controller(
-                context,
-                raft,
-                founding.controllers(),
-                leaderships,
-                components
-                    .controller()
-                    .withSettings(
-                        lossPolicy.maxClusterVersion(),
-                        components.controller().minBalancedWriteRate()));
+                context, raft, founding.controllers(), leaderships, components.controller());
       }
 
       coordinator =

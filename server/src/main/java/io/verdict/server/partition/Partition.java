@@ -9,7 +9,6 @@ import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.protocol.metadata.TopicMetadata;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.compaction.CompactedLog;
@@ -81,9 +80,6 @@ public final class Partition {
 
   private SourceOffsets sourceOffsets = SourceOffsets.UNKNOWN;
 
-  /** Proves cluster version 3 after a restart, before the metadata has arrived. */
-  private boolean hasStoredSourceOffsets;
-
   private Partition(BrokerContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
@@ -148,9 +144,7 @@ public final class Partition {
   }
 
   private byte[] attachSourceOffsets(byte[] snapshot, SourceOffsets offsets) {
-    return !isInternal && (hasStoredSourceOffsets || context.supportsVersion(Versions.V3))
-        ? PartitionSnapshot.replaceSourceOffsets(snapshot, offsets)
-        : snapshot;
+    return isInternal ? snapshot : PartitionSnapshot.replaceSourceOffsets(snapshot, offsets);
   }
 
   /**
@@ -494,9 +488,7 @@ public final class Partition {
 
     @Override
     public byte[] createSnapshot() {
-      if (context.supportsVersion(Versions.V2)) {
-        state.enableSnapshotVersion2();
-      }
+      state.enableSnapshotVersion2();
       return attachSourceOffsets(state.createSnapshot(), sourceOffsets);
     }
 
@@ -521,7 +513,7 @@ public final class Partition {
               context.getTiming().getUnknownTimeoutNanos());
       updateStateSize();
       sourceOffsets = PartitionSnapshot.splitSnapshot(snapshot).sourceOffsets();
-      hasStoredSourceOffsets |= !sourceOffsets.equals(SourceOffsets.UNKNOWN);
+
       if (snapshot.length > 0) {
         minCheckId = context.producers().getNextCheckId();
       }
@@ -542,7 +534,7 @@ public final class Partition {
       boolean isRestored =
           replica.getTerm() - replica.getMaxEntryTerm(replica.getLastIndex())
               >= PartitionMetadata.MIN_RESTORE_EPOCH_COUNT;
-      if (isInternal || !(replacesLostLog || isRestored) || !context.supportsVersion(Versions.V3)) {
+      if (isInternal || !(replacesLostLog || isRestored)) {
         return null;
       }
       var skip =

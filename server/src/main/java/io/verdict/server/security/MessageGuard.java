@@ -39,7 +39,6 @@ import io.verdict.protocol.message.ControllerMessage.Poll;
 import io.verdict.protocol.message.ControllerMessage.Subscribe;
 import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
-import io.verdict.protocol.message.CoordinatorMessage.CommitDatedTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommitWithDeadline;
 import io.verdict.protocol.message.CoordinatorMessage.DescribeProducers;
@@ -55,7 +54,6 @@ import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerDescriptions;
 import io.verdict.protocol.message.CoordinatorMessage.QueryDatedKey;
 import io.verdict.protocol.message.CoordinatorMessage.RefreshProducer;
-import io.verdict.protocol.message.CoordinatorMessage.RelayCommit;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveDatedHandle;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionOwner;
@@ -120,7 +118,7 @@ public final class MessageGuard {
     allowAuthenticated(
         AttachProducer.class, DetachProducer.class, ProbeGateway.class, ProbeLeader.class);
     // The receiver of the nested request authorizes it.
-    allowAuthenticated(Forward.class, ForwardToLeaders.class, VotingWrite.class, RelayCommit.class);
+    allowAuthenticated(Forward.class, ForwardToLeaders.class, VotingWrite.class);
     // The group coordinator checks the group, each topic and the producer epoch.
     allowAuthenticated(WriteOffsets.class);
     // This reads a log time and postpones an idle timeout.
@@ -183,10 +181,7 @@ public final class MessageGuard {
         CommitTransaction.class,
         this::authorizeCommit,
         (commit, error) -> new TransactionStatus(commit.transactionId(), error, null, 0));
-    addRule(
-        CommitDatedTransaction.class,
-        (principal, dated) -> authorizeCommit(principal, dated.commit()),
-        (dated, error) -> new TransactionStatus(dated.commit().transactionId(), error, null, 0));
+
     addRule(
         CommitWithDeadline.class,
         (principal, request) -> authorizeCommit(principal, request.commit()),

@@ -20,7 +20,6 @@ import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.ConnectionHandler.CloseReason;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.NodeTiming;
 import io.verdict.runtime.Worker;
 import io.verdict.server.identity.DataDirectory;
@@ -397,8 +396,8 @@ public final class StartupCheck {
       peerGeneration = Generation.INITIAL;
       NodeIdentity node = opened.getPeer().node();
       Evidence evidence = node == null ? null : positions.getEvidence(node);
-      // A starting node of wire version 2 closes the connection after any first message.
-      if (evidence != null && opened.supportsVersion(Versions.V3)) {
+
+      if (evidence != null) {
         opened.send(new PositionChallenge(evidence));
       }
       opened.send(new StartupQuery());

@@ -8,8 +8,6 @@ import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.MetadataImage;
 import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.metadata.TopicMetadata;
-import io.verdict.protocol.net.Versions;
-import io.verdict.protocol.timing.Timing;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -17,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** No node receives a topic setting that it cannot parse. */
 class CompactionSettingsTest {
   @ParameterizedTest
   @CsvSource({
@@ -27,10 +24,9 @@ class CompactionSettingsTest {
     "min.compaction.lag.ms, 5",
     "min.cleanable.dirty.ratio, 0.1"
   })
-  void acceptsASettingFromClusterVersion2(String key, String value) throws Exception {
-    assertThatThrownBy(() -> configureTopic(Versions.V1, "state", key, value))
-        .hasMessageContaining("cluster version 2");
-    assertThat(configureTopic(Versions.V2, "state", key, value)).isEqualTo(Map.of(key, value));
+  void acceptsASetting(String key, String value) throws Exception {
+
+    assertThat(configureTopic("state", key, value)).isEqualTo(Map.of(key, value));
   }
 
   @ParameterizedTest
@@ -41,25 +37,23 @@ class CompactionSettingsTest {
     "min.cleanable.dirty.ratio, half"
   })
   void refusesAnInvalidValue(String key, String value) {
-    assertThatThrownBy(() -> configureTopic(Versions.V2, "state", key, value))
+    assertThatThrownBy(() -> configureTopic("state", key, value))
         .hasMessageStartingWith("%s='%s' is not", key, value);
   }
 
   @Test
   void refusesToCompactTheOffsetsTopic() {
-    assertThatThrownBy(
-            () -> configureTopic(Versions.V2, OffsetsTopic.NAME, "cleanup.policy", "compact"))
+    assertThatThrownBy(() -> configureTopic(OffsetsTopic.NAME, "cleanup.policy", "compact"))
         .hasMessageContaining("omit cleanup.policy");
   }
 
-  private static Map<String, String> configureTopic(
-      int clusterVersion, String name, String key, String value) throws AdminValidator.Rejection {
+  private static Map<String, String> configureTopic(String name, String key, String value)
+      throws AdminValidator.Rejection {
     MetadataImage metadata = new MetadataImage();
     metadata.applyDelta(
         1,
         new MetadataDelta(
             List.of(
-                new MetadataDelta.SetClusterSettings(clusterVersion, Timing.DEFAULT),
                 new MetadataDelta.SetTopic(
                     new TopicMetadata(new UUID(1, 1), name, new int[0], Map.of())))));
     List<MetadataDelta.Change> changes =

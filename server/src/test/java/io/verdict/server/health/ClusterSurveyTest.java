@@ -97,7 +97,7 @@ class ClusterSurveyTest {
             List.of(leader),
             visiblePartitionCount,
             List.of(),
-            Versions.V2),
+            Versions.LATEST),
         List.of(nodes),
         List.of(),
         ClusterLoss.NONE);

@@ -52,7 +52,6 @@ class MessageGuardTest {
             "Pong",
             "ProducerDescriptions",
             "ProtocolError",
-            "RelayAdvice",
             "ShardOverloaded",
             "Trace",
             "TransactionOwner",

@@ -26,10 +26,8 @@ import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.MetadataImage;
 import io.verdict.protocol.metadata.PartitionSummary;
 import io.verdict.protocol.metadata.TopicMetadata;
-import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.ClientTiming;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
@@ -167,9 +165,12 @@ public final class AdminCalls {
         response -> call.complete((HealthMessage.NodeHealth) response));
   }
 
-  public void getGroupStates(Call<Optional<HealthMessage.GroupStates>> call, int nodeId) {
-    askUpgradedNode(
-        call, nodeId, HealthMessage.GetGroupStates::new, HealthMessage.GroupStates.class);
+  public void getGroupStates(Call<HealthMessage.GroupStates> call, int nodeId) {
+    askNode(
+        call,
+        nodeId,
+        HealthMessage.GetGroupStates::new,
+        response -> call.complete((HealthMessage.GroupStates) response));
   }
 
   public void findTransactionalId(Call<Optional<String>> call, TransactionHandle handle) {
@@ -217,33 +218,6 @@ public final class AdminCalls {
         NodeIdentity.NO_NODE,
         new AuditMessage.ReadDecisions(requestId, shard, ids),
         response -> call.complete(((AuditMessage.DecisionStates) response).states()));
-  }
-
-  /** Completes {@code call} with nothing if the node's wire version is below 3. */
-  private <T extends Message> void askUpgradedNode(
-      Call<Optional<T>> call,
-      int nodeId,
-      LongFunction<Message> createRequest,
-      Class<T> responseType) {
-    call.runWhen(
-        "node " + nodeId,
-        () -> isConnected(nodeId, Versions.V1),
-        () -> {
-          if (isConnected(nodeId, Versions.V3)) {
-            askNode(
-                call,
-                nodeId,
-                createRequest,
-                response -> call.complete(Optional.of(responseType.cast(response))));
-          } else {
-            call.complete(Optional.empty());
-          }
-        });
-  }
-
-  private boolean isConnected(int nodeId, int minWireVersion) {
-    Connection connection = view.getConnection(nodeId, GroupIds.METADATA);
-    return connection != null && connection.supportsVersion(minWireVersion);
   }
 
   private void askNode(
@@ -402,7 +376,7 @@ public final class AdminCalls {
       boolean resolve,
       Consumer<@Nullable Decision> onDecision) {
     TransactionId id = handle.transactionId();
-    if (!resolve && view.getMetadata().getClusterVersion() >= Versions.V3) {
+    if (!resolve) {
       long requestId = session.createRequestId();
       call.sendRequest(
           requestId,
@@ -413,23 +387,13 @@ public final class AdminCalls {
               onDecision.accept(((CoordinatorMessage.TransactionStatus) response).decision()));
       return;
     }
-    AdminSession.StatusKey key = new AdminSession.StatusKey(id, resolve);
-    boolean joinsEarlierRequest = session.hasRequest(key);
     call.sendRequest(
-        key,
+        id,
         getShardGroupId(id),
         NodeIdentity.NO_NODE,
-        resolve
-            ? new CoordinatorMessage.AbortTransaction(id, new int[0], AbortReason.RESOLVED)
-            : new CoordinatorMessage.GetTransactionStatus(id),
-        response -> {
-          Decision decision = ((CoordinatorMessage.TransactionStatus) response).decision();
-          if (decision == null && joinsEarlierRequest) {
-            requestDecision(call, handle, resolve, onDecision);
-          } else {
-            onDecision.accept(decision);
-          }
-        });
+        new CoordinatorMessage.AbortTransaction(id, new int[0], AbortReason.RESOLVED),
+        response ->
+            onDecision.accept(((CoordinatorMessage.TransactionStatus) response).decision()));
   }
 
   private int getShardGroupId(TransactionId id) {

@@ -25,7 +25,6 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.ArrayList;
@@ -52,7 +51,7 @@ public final class AdminSession implements ConnectionHandler, ClusterView.Listen
   private final ClientConfig config;
   private final EventLoop.Timer timer;
 
-  /** Keyed by request id or {@link StatusKey}, with the calls that wait for the response. */
+  /** Keyed by request id, or a resolution by its transaction id, with the calls that wait. */
   private final RequestTable<Object, Target> requests;
 
   private final RetryScheduler retries;
@@ -62,9 +61,6 @@ public final class AdminSession implements ConnectionHandler, ClusterView.Listen
 
   private List<Condition> conditions = new ArrayList<>();
   private long nextRequestId;
-
-  /** Responses about a transaction carry no request id, so equal requests share one entry. */
-  record StatusKey(TransactionId transactionId, boolean needsDecision) {}
 
   /** {@code nodeId} is NO_NODE for the leader of the request's group. */
   private record Target(int nodeId, List<Waiter> waiters) {}
@@ -198,10 +194,6 @@ public final class AdminSession implements ConnectionHandler, ClusterView.Listen
     return id == null ? null : new TransactionHandle(getDescription().clusterId(), id);
   }
 
-  boolean hasRequest(StatusKey key) {
-    return requests.getRequest(key) != null;
-  }
-
   long createRequestId() {
     return nextRequestId++;
   }
@@ -218,9 +210,9 @@ public final class AdminSession implements ConnectionHandler, ClusterView.Listen
   @Override
   public void onMessage(Connection connection, Message message) {
     if (message instanceof CoordinatorMessage.TransactionStatus status) {
-      deliverResponse(new StatusKey(status.transactionId(), false), status.error(), message);
+
       if (status.decision() != null || status.error() != ErrorCode.NONE) {
-        deliverResponse(new StatusKey(status.transactionId(), true), status.error(), message);
+        deliverResponse(status.transactionId(), status.error(), message);
       }
     } else if (message instanceof CoordinatorMessage.NumberedStatus numbered) {
       deliverResponse(numbered.requestId(), numbered.status().error(), numbered.status());
@@ -280,17 +272,7 @@ public final class AdminSession implements ConnectionHandler, ClusterView.Listen
     if (connection == null || !connection.isWritable()) {
       return false;
     }
-    if (request.message instanceof LossMessage && !connection.supportsVersion(Versions.V3)) {
-      // The log of an older leader cannot hold a loss that needs an acknowledgement.
-      if (request.message instanceof LossMessage.GetLoss query) {
-        loop.execute(
-            () ->
-                onMessage(
-                    connection,
-                    new LossMessage.LossStatus(query.requestId(), ErrorCode.NONE, null)));
-      }
-      return false;
-    }
+
     connection.send(request.message);
     return true;
   }

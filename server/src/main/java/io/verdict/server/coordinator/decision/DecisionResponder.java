@@ -2,7 +2,6 @@ package io.verdict.server.coordinator.decision;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.state.ShardState;
@@ -81,13 +80,8 @@ public final class DecisionResponder {
     if (error != ErrorCode.NONE) {
       metrics.decisionRefusals().incrementCount(error);
     }
-    // A relay reports wire version 1 for every client, but a key's age implies version 2.
-    boolean mayBeVersion1 =
-        request.requester().connection().getPeer().wireVersion() < Versions.V2
-            && !(request instanceof TransactionRequest.Commit commit && commit.keyAge() != null);
-    ErrorCode reported =
-        error == ErrorCode.OUTCOME_LOST && mayBeVersion1 ? ErrorCode.UNKNOWN_PRODUCER : error;
-    request.requester().sendUndecided(request.id(), reported, state.getLogTimeMillis());
+
+    request.requester().sendUndecided(request.id(), error, state.getLogTimeMillis());
   }
 
   void pushOutcome(TransactionId id, Decision decision, int[] participantGroupIds) {

@@ -19,7 +19,6 @@ import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.NodeIdentity;
-import io.verdict.protocol.net.Versions;
 import io.verdict.runtime.Worker;
 import io.verdict.server.identity.DataDirectory;
 import io.verdict.server.raft.PositionWitness;
@@ -114,10 +113,10 @@ public final class RollbackDetector implements PositionWitness {
     sendRestoreNotice(connection, directory, store);
     List<Long> excludedIds = new ArrayList<>(directory.listExcludedRuns());
     excludedIds.addAll(store.listFormerRuns());
-    if (!excludedIds.isEmpty() && connection.supportsVersion(Versions.V3)) {
+    if (!excludedIds.isEmpty()) {
       connection.send(new ExcludeRuns(excludedIds, directory.isClusterRestored()));
     }
-    if (store.isReplaced(getNode(connection)) && connection.supportsVersion(Versions.V3)) {
+    if (store.isReplaced(getNode(connection))) {
       connection.send(
           new DirectoryReplaced(
               store.hasReportedInCurrentRun(getNode(connection).nodeId()),
@@ -132,8 +131,7 @@ public final class RollbackDetector implements PositionWitness {
     Evidence evidence = store.getEvidence(getNode(connection));
     if (directory.getRestoreMarker() != null
         && evidence != null
-        && directory.isBackupRun(evidence.incarnationId())
-        && connection.supportsVersion(Versions.V3)) {
+        && directory.isBackupRun(evidence.incarnationId())) {
       connection.send(new RestoreNotice(evidence.incarnationId()));
     }
   }
@@ -172,9 +170,7 @@ public final class RollbackDetector implements PositionWitness {
 
   private void handleConflict(Connection connection) {
     conflicts.recordConflict(connection);
-    if (connection.supportsVersion(Versions.V3)) {
-      connection.send(new HistoryConflict());
-    }
+    connection.send(new HistoryConflict());
     refuseOtherHistory(connection);
   }
 

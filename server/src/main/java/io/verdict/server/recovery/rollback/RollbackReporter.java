@@ -10,7 +10,6 @@ import io.verdict.protocol.message.LossMessage.RollbackHandled;
 import io.verdict.protocol.message.LossMessage.RunsConfirmed;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.NodeIdentity;
-import io.verdict.protocol.net.Versions;
 import io.verdict.runtime.Worker;
 import io.verdict.server.identity.DataDirectory;
 import io.verdict.server.runtime.LoopContext;
@@ -98,12 +97,10 @@ public final class RollbackReporter {
       }
       int groupId = GroupIds.getShardGroupId(shard);
       Connection leader = cluster.getConnection(cluster.getLeaderId(groupId), groupId);
-      if (leader == null || !leader.isOpen()) {
-        isHandled = false;
-      } else if (leader.supportsVersion(Versions.V3)) {
+      isHandled = false;
+      if (leader != null && leader.isOpen()) {
         REPORTS.logEvent(() -> "The data directory was rolled back: a client has seen " + run);
         leader.send(new ReportRollback(shard, run));
-        isHandled = false;
       }
     }
     if (isHandled) {
