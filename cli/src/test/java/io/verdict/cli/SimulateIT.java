@@ -15,8 +15,8 @@ class SimulateIT {
   /** The JVMs differ in heap size, core count, identity hashes and the order of {@code Set.of}. */
   @Test
   void replaysSeedsExactlyInAnotherJvm() throws IOException, InterruptedException {
-    JsonNode first = runSeeds("-Xmx512m", "-XX:ActiveProcessorCount=1");
-    JsonNode second = runSeeds("-Xmx1g", "-XX:ActiveProcessorCount=2");
+    JsonNode first = runSimulation("--seeds 6", "-Xmx512m", "-XX:ActiveProcessorCount=1");
+    JsonNode second = runSimulation("--seeds 6", "-Xmx1g", "-XX:ActiveProcessorCount=2");
 
     assertThat(first.get("seed_count").asInt()).isEqualTo(6);
     assertThat(first.get("trace_hash").asText()).isNotEqualTo("0");
@@ -24,13 +24,27 @@ class SimulateIT {
     assertThat(second.get("counters")).isEqualTo(first.get("counters"));
   }
 
-  private static JsonNode runSeeds(String... jvmOptions) throws IOException, InterruptedException {
+  /** Instruction counts must not depend on those differences either. */
+  @Test
+  void replaysALoadExactlyInAnotherJvm() throws IOException, InterruptedException {
+    String arguments = "--load peak --setup small --scale 100 --phases peak:2,ramp:1:0.3x";
+    JsonNode first = runSimulation(arguments, "-Xmx512m", "-XX:TieredStopAtLevel=1");
+    JsonNode second = runSimulation(arguments, "-Xmx1g", "-XX:TieredStopAtLevel=1");
+
+    assertThat(first.get("peak_rate").asLong()).isPositive();
+    assertThat(first.get("seconds")).hasSize(3);
+    assertThat(second.get("trace_hash")).isEqualTo(first.get("trace_hash"));
+  }
+
+  private static JsonNode runSimulation(String arguments, String... jvmOptions)
+      throws IOException, InterruptedException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of(jvmOptions));
     command.addAll(
         List.of("-Dverdict.log.level=OFF", "-cp", System.getProperty("java.class.path")));
-    command.addAll(List.of(Verdict.class.getName(), "simulate", "--seeds", "6", "--json"));
+    command.addAll(List.of(Verdict.class.getName(), "simulate", "--json"));
+    command.addAll(List.of(arguments.split(" ")));
     Process process =
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);

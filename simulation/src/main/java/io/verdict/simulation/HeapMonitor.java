@@ -2,9 +2,7 @@ package io.verdict.simulation;
 
 import io.verdict.testkit.simulator.Simulator;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.github.jamm.FieldAndClassFilter;
 import org.github.jamm.Filters;
@@ -19,8 +17,8 @@ import org.slf4j.Logger;
  * its size. Growth since the idle state is multiplied by the scale.
  */
 final class HeapMonitor {
-  /** Besides the node that was closest to its limit. A walk costs about a second of simulation. */
-  private static final int NODES_PER_SAMPLE = 2;
+  /** Walks are slow, so most nodes are measured only in turn, once in this many samples. */
+  private static final int SAMPLES_PER_ROUND = 4;
 
   private static final FieldAndClassFilter SINGLETONS = Filters.IGNORE_KNOWN_SINGLETONS;
 
@@ -34,29 +32,23 @@ final class HeapMonitor {
   private final List<SimulatedNode> nodes;
   private final int scale;
   private final ToLongFunction<SimulatedNode> getLimitBytes;
-  private final Map<Boolean, Long> idleBytesByRole = new HashMap<>();
+  private final long[] idleBytes;
   private final long[] estimatedBytes;
   private int nextNodeIndex;
 
-  /** Measures the idle state, on one controller and one broker. */
+  /** Measures the idle state. */
   HeapMonitor(List<SimulatedNode> nodes, int scale, ToLongFunction<SimulatedNode> getLimitBytes) {
     this.nodes = nodes;
     this.scale = scale;
     this.getLimitBytes = getLimitBytes;
-    estimatedBytes = new long[nodes.size()];
-    nodes.forEach(
-        node -> idleBytesByRole.computeIfAbsent(node.isBroker(), role -> measureBytes(node)));
-    nodes.forEach(node -> estimatedBytes[node.getNodeId()] = getIdleBytes(node));
+    idleBytes = nodes.stream().mapToLong(HeapMonitor::measureBytes).toArray();
+    estimatedBytes = idleBytes.clone();
   }
 
-  static long measureBytes(SimulatedNode node) {
-    return METER.measureDeep(node.getHeapRoots());
-  }
-
-  /** Measures some nodes, and returns the one that is closest to its limit. */
+  /** Measures the fullest node and some others, and returns the fullest one afterwards. */
   SimulatedNode sampleNodes() {
     updateEstimate(findFullestNode());
-    for (int count = 0; count < NODES_PER_SAMPLE; count++) {
+    for (int count = 0; count * SAMPLES_PER_ROUND < nodes.size(); count++) {
       updateEstimate(nodes.get(nextNodeIndex++ % nodes.size()));
     }
     return findFullestNode();
@@ -75,13 +67,13 @@ final class HeapMonitor {
   }
 
   private void updateEstimate(SimulatedNode node) {
-    long idleBytes = getIdleBytes(node);
-    estimatedBytes[node.getNodeId()] =
-        idleBytes + scale * Math.max(0, measureBytes(node) - idleBytes);
+    int nodeId = node.getNodeId();
+    estimatedBytes[nodeId] =
+        idleBytes[nodeId] + scale * Math.max(0, measureBytes(node) - idleBytes[nodeId]);
   }
 
-  private long getIdleBytes(SimulatedNode node) {
-    return idleBytesByRole.getOrDefault(node.isBroker(), 0L);
+  private static long measureBytes(SimulatedNode node) {
+    return METER.measureDeep(node.getHeapRoots());
   }
 
   /**

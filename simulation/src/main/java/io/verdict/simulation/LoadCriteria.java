@@ -69,12 +69,19 @@ final class LoadCriteria {
 
   private void checkPhase(Phase.Kind kind, List<Interval> range) {
     switch (kind) {
-      case PEAK -> peakRate = computePeakRate(range);
+      case PEAK -> checkPeak(range);
       case STEADY -> checkSteadyLoad(range);
       case OVERLOAD -> checkOverload(range);
       case RECOVERY ->
           checkRecovery(range.subList(Math.min(RECOVERY_SECONDS, range.size()), range.size()));
       case RAMP, STALL -> {}
+    }
+  }
+
+  private void checkPeak(List<Interval> range) {
+    peakRate = computePeakRate(range);
+    if (peakRate == 0) {
+      addFailure(Criterion.GOODPUT, "nothing commits in a closed loop");
     }
   }
 

@@ -26,7 +26,8 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class LoadSimulation {
   private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(45);
-  private static final Duration IDLE_PERIOD = Duration.ofSeconds(1);
+  private static final Duration FETCH_SESSION_DELAY = Duration.ofMillis(500);
+  private static final Duration IDLE_PERIOD = Duration.ofSeconds(2);
 
   /** For the last checkouts, before the nodes get their real speed and retries end. */
   private static final Duration GRACE_PERIOD = Duration.ofSeconds(2);
@@ -79,7 +80,7 @@ final class LoadSimulation {
     LoadWorkload workload = new LoadWorkload(context, cluster, plan, statistics);
     KafkaReader reader = startReader(workload);
     context.waitUntil("the producers are open", STARTUP_TIMEOUT, workload::areProducersOpen);
-    context.simulator.runFor(IDLE_PERIOD);
+    context.simulator.runFor(FETCH_SESSION_DELAY);
     forEachNode(ProcessResources::startIdlePeriod);
     context.simulator.runFor(IDLE_PERIOD);
     forEachNode(resources -> resources.setScale(plan.scale(), IDLE_PERIOD));

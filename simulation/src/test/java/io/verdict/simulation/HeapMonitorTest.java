@@ -23,7 +23,7 @@ class HeapMonitorTest {
             .get(0)
             .schedule(Duration.ofHours(1).toNanos(), () -> Arrays.fill(retained, (byte) 1));
 
-    monitor.sampleNodes();
+    scenario.cluster.nodes.forEach(unused -> monitor.sampleNodes());
 
     assertThat(monitor.sampleNodes()).isEqualTo(broker);
     assertThat(monitor.getUsedFraction(broker)).isBetween(0.9, 1.0);

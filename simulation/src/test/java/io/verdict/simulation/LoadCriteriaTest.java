@@ -31,6 +31,12 @@ class LoadCriteriaTest {
   }
 
   @Test
+  void failsAPeakWithoutCommits() {
+    assertThat(checkPhases("peak:1,overload:1:2x", new Interval(), new Interval()))
+        .containsExactly(Criterion.GOODPUT);
+  }
+
+  @Test
   void failsASteadyPhaseForOneFailedCheckout() {
     Interval interval = createInterval(1_000, 1_000);
     assertThat(checkPhases("steady:1:100", interval)).isEmpty();

@@ -8,8 +8,10 @@ import io.verdict.simulation.load.LoadResult.Criterion;
 import io.verdict.simulation.load.LoadScenario;
 import io.verdict.simulation.load.Phase;
 import io.verdict.simulation.load.Setup;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Short forms of the load scenarios. Their limits are in simulated time. */
@@ -82,6 +84,33 @@ class LoadSimulationTest {
   @Test
   void carriesTheSameLoadWithCompiledCode() {
     checkPlan(createColdPlan().withOptions(Set.of()), Criterion.LATENCY);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "sequence state grows with producers times partitions, until writes are refused",
+      withExceptions = MissedCriterionException.class)
+  void carriesManyProducersOnManyPartitions() {
+    checkPlan(
+        new LoadPlan(
+            Setup.PROFILED,
+            /* scale= */ 100,
+            /* brokerHeapMib= */ 96,
+            /* producerCount= */ 5_000,
+            /* partitionCount= */ 240,
+            List.of(32, 32, 32),
+            Set.of(LoadPlan.Option.UNSCALED_PARTITIONS),
+            Phase.parsePhases("steady:10:20000")),
+        Criterion.FAILED_CHECKOUT);
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "load.large", matches = "true", disabledReason = "3 CPU minutes")
+  @ExpectedToFail(
+      value = "a busy controller is demoted as slow, and its successor becomes as busy",
+      withExceptions = MissedCriterionException.class)
+  void electsNoLeaderUnderLoadOn200Brokers() {
+    checkPlan(LoadScenario.OVERLOAD_200.createPlan(), Criterion.ELECTION);
   }
 
   private static LoadPlan createColdPlan() {

@@ -7,7 +7,7 @@ import static io.verdict.simulation.load.LoadPlan.Option.UNSCALED_PARTITIONS;
 import java.util.List;
 import java.util.Set;
 
-/** The named plans. docs/testing.md describes them. */
+/** The named plans. docs/load-simulation.md describes them. */
 public enum LoadScenario {
   PEAK,
   OVERLOAD,
@@ -44,7 +44,7 @@ public enum LoadScenario {
       case LARGE_RECORDS ->
           createPlan(Setup.SMALL, 10, 100, 24, LARGE_VALUES, OVERLOAD_PHASES, HEDGED_CALLS);
       case LARGE_RECORDS_SMALL_HEAP ->
-          createPlan(Setup.SMALL, 4, 40, 24, LARGE_VALUES, "steady:2:200,ramp:1:5000,ramp:15:5000")
+          createPlan(Setup.SMALL, 4, 40, 24, LARGE_VALUES, "ramp:1:5000,ramp:15:5000")
               .withBrokerHeap(512);
       case MANY_PRODUCERS ->
           createPlan(
@@ -53,13 +53,13 @@ public enum LoadScenario {
                   10_000,
                   1_500,
                   SMALL_VALUES,
-                  "steady:90:30000",
+                  "steady:60:30000",
                   UNSCALED_PARTITIONS)
               .withBrokerHeap(384);
       case COLD_START_SMALL ->
           createPlan(Setup.SMALL, 10, 40, 72, SMALL_VALUES, "steady:15:12000", COLD_START);
       case COLD_START_60 ->
-          createPlan(Setup.DENSE, 30, 600, 2_000, CHECKOUT, "steady:30:40000", COLD_START);
+          createPlan(Setup.DENSE, 30, 600, 2_000, CHECKOUT, "steady:20:40000", COLD_START);
       case OVERLOAD_60 ->
           createPlan(
               Setup.DISTRIBUTED, 100, 10_000, 12_000, CHECKOUT, OVERLOAD_PHASES, HEDGED_CALLS);
@@ -70,7 +70,7 @@ public enum LoadScenario {
               6_000,
               20_000,
               CHECKOUT,
-              "ramp:5:400000,steady:10:400000",
+              "ramp:4:400000,steady:8:400000",
               HEDGED_CALLS);
     };
   }

@@ -17,6 +17,7 @@ public final class ProcessResources {
 
   final SimulatedMachine machine;
   int scale = 1;
+  boolean isIdlePeriod;
   long cpuNanos;
   long receivedPacketCount;
   long receivedMessageCount;
@@ -51,7 +52,7 @@ public final class ProcessResources {
 
   /** Starts to measure the work of the process without load, for {@link #setScale}. */
   public void startIdlePeriod() {
-    threads.forEach(SimulatedThread::resetWork);
+    isIdlePeriod = true;
   }
 
   /**
@@ -61,7 +62,8 @@ public final class ProcessResources {
    */
   public void setScale(int newScale, Duration idlePeriod) {
     scale = newScale;
-    threads.forEach(thread -> thread.setIdleRate(idlePeriod));
+    isIdlePeriod = false;
+    threads.forEach(thread -> thread.endIdlePeriod(idlePeriod));
   }
 
   public void resetScale() {

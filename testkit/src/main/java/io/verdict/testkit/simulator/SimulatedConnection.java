@@ -244,7 +244,12 @@ final class SimulatedConnection implements Connection {
     loop.chargeReceivedMessage(bytes.length);
     Message message = MessageCodec.INSTANCE.decode(bytes);
     if (TransportRules.isPermitted(getPeer(), message)) {
+      SimulatedThread thread = simulator.currentThread;
+      long startCount = thread == null ? 0 : thread.getStepInstructionCount();
       requireNonNull(handler).onMessage(this, message);
+      if (thread != null) {
+        thread.exemptIdleWork(message.getClass(), thread.getStepInstructionCount() - startCount);
+      }
     } else {
       closeWithReason(CloseReason.LOST, "A client sent " + message.getClass().getName());
     }

@@ -18,6 +18,9 @@ sealed class SimulatedLoop implements EventLoop permits MeteredLoop {
   static final long MIN_WAKEUP_NANOS = 1_000;
   static final long MAX_WAKEUP_NANOS = 100_000;
 
+  /** A slower timer may not run in an idle period, so none of its work is scaled. */
+  private static final long MAX_MEASURED_PERIOD_NANOS = 1_000_000_000;
+
   /** Something that {@code socket} has received, and the real bytes that it stands for. */
   record NetworkEvent(Object socket, long byteCount, Runnable action) implements Runnable {
     @Override
@@ -241,7 +244,17 @@ sealed class SimulatedLoop implements EventLoop permits MeteredLoop {
 
     private void runTask() {
       if (!cancelled) {
+        SimulatedThread thread = simulator.currentThread;
+        long startCount = thread == null ? 0 : thread.getStepInstructionCount();
         task.run();
+        if (thread != null) {
+          long instructionCount = thread.getStepInstructionCount() - startCount;
+          if (repeating && delayNanos > MAX_MEASURED_PERIOD_NANOS) {
+            thread.exemptFromScale(instructionCount);
+          } else {
+            thread.exemptIdleWork(task.getClass(), instructionCount);
+          }
+        }
         if (repeating) {
           start();
         } else {

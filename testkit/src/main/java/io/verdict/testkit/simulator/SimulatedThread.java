@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.verdict.runtime.Worker;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,15 +14,13 @@ import org.jspecify.annotations.Nullable;
  * costs. The thread then occupies a core for those costs, before its next step.
  */
 final class SimulatedThread {
-  /** Unused idle allowance expires after this time, which spans the periodic timers. */
-  private static final double ALLOWANCE_PERIOD_NANOS = 1e9;
-
   private final Simulator simulator;
   private final SimulatedProcess process;
   private final ProcessResources resources;
 
   private long stepStartInstructionCount;
   private double stepWorkNanos;
+  private double stepUnscaledNanos;
   private long stepOverheadNanos;
   private double diskNanos;
   private int syncCount;
@@ -31,10 +31,8 @@ final class SimulatedThread {
   private boolean hasCore;
   private long cpuNanos;
 
-  private double totalWorkNanos;
-  private double idleRate;
-  private double allowanceNanos;
-  private long allowanceUpdateNanos;
+  private final IdleAllowance otherAllowance = new IdleAllowance();
+  private final Map<Class<?>, IdleAllowance> allowancesByKind = new HashMap<>();
 
   SimulatedThread(Simulator simulator, SimulatedProcess process, ProcessResources resources) {
     this.simulator = simulator;
@@ -44,6 +42,11 @@ final class SimulatedThread {
 
   long getCpuNanos() {
     return cpuNanos;
+  }
+
+  /** Returns the instructions of this step that are not exempt. */
+  long getStepInstructionCount() {
+    return InstructionCounter.count - stepStartInstructionCount;
   }
 
   void addWork(double nanos) {
@@ -71,9 +74,31 @@ final class SimulatedThread {
     stepStartInstructionCount += instructionCount;
   }
 
+  /** Charges instructions of this step at their real cost. */
+  void exemptFromScale(long instructionCount) {
+    exemptInstructions(instructionCount);
+    stepUnscaledNanos += instructionCount * Costs.INSTRUCTION_NANOS;
+  }
+
+  /**
+   * Charges the instructions of one message or timer against the allowance of its {@code kind}. If
+   * the load could use that allowance, a burst of heartbeats would be scaled, and look like a
+   * pause.
+   */
+  void exemptIdleWork(Class<?> kind, long instructionCount) {
+    if (instructionCount > 0) {
+      IdleAllowance allowance =
+          allowancesByKind.computeIfAbsent(kind, unused -> new IdleAllowance());
+      double nanos = consumeAllowance(allowance, instructionCount * Costs.INSTRUCTION_NANOS);
+      exemptFromScale((long) (nanos / Costs.INSTRUCTION_NANOS));
+    }
+  }
+
   /** Returns the approximate cost of the current step so far. */
   double estimateStepNanos() {
-    return (getInstructionNanos() + stepWorkNanos) * resources.scale + stepOverheadNanos;
+    return (getInstructionNanos() + stepWorkNanos) * resources.scale
+        + stepUnscaledNanos
+        + stepOverheadNanos;
   }
 
   /** Runs {@code step} once this blocked thread has a core. */
@@ -85,11 +110,15 @@ final class SimulatedThread {
   void endStep(Worker.Task step) {
     double instructionNanos = getInstructionNanos();
     double workNanos = instructionNanos + stepWorkNanos;
-    double factor = consumeAllowance(workNanos);
+    double idleFraction =
+        workNanos == 0 ? 0 : consumeAllowance(otherAllowance, workNanos) / workNanos;
+    double factor = idleFraction + (1 - idleFraction) * resources.scale;
     double nanos =
-        resources.executeInstructions(instructionNanos * factor) + stepWorkNanos * factor;
+        resources.executeInstructions(instructionNanos * factor + stepUnscaledNanos)
+            + stepWorkNanos * factor;
     continueAfter((long) nanos + stepOverheadNanos, step);
     stepWorkNanos = 0;
+    stepUnscaledNanos = 0;
     stepOverheadNanos = 0;
   }
 
@@ -102,35 +131,18 @@ final class SimulatedThread {
     return blockedNanos;
   }
 
-  void resetWork() {
-    totalWorkNanos = 0;
-  }
-
-  void setIdleRate(Duration idlePeriod) {
-    idleRate = totalWorkNanos / idlePeriod.toNanos();
-    allowanceNanos = idleRate * ALLOWANCE_PERIOD_NANOS;
+  void endIdlePeriod(Duration idlePeriod) {
+    long nowNanos = simulator.getNowNanos();
+    otherAllowance.endMeasurement(idlePeriod, nowNanos);
+    allowancesByKind.values().forEach(allowance -> allowance.endMeasurement(idlePeriod, nowNanos));
   }
 
   private double getInstructionNanos() {
-    return (InstructionCounter.count - stepStartInstructionCount) * Costs.INSTRUCTION_NANOS;
+    return getStepInstructionCount() * Costs.INSTRUCTION_NANOS;
   }
 
-  /** Returns the mean factor for {@code workNanos}: 1 within the allowance, else the scale. */
-  private double consumeAllowance(double workNanos) {
-    totalWorkNanos += workNanos;
-    long nowNanos = simulator.getNowNanos();
-    allowanceNanos =
-        Math.min(
-            allowanceNanos + idleRate * (nowNanos - allowanceUpdateNanos),
-            idleRate * ALLOWANCE_PERIOD_NANOS);
-    allowanceUpdateNanos = nowNanos;
-    if (workNanos <= allowanceNanos) {
-      allowanceNanos -= workNanos;
-      return 1;
-    }
-    double idleFraction = allowanceNanos / workNanos;
-    allowanceNanos = 0;
-    return idleFraction + (1 - idleFraction) * resources.scale;
+  private double consumeAllowance(IdleAllowance allowance, double workNanos) {
+    return allowance.consumeAllowance(workNanos, simulator.getNowNanos(), resources.isIdlePeriod);
   }
 
   private void continueAfter(long nanos, Worker.Task step) {

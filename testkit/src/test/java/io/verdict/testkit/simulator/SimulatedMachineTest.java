@@ -73,15 +73,37 @@ class SimulatedMachineTest {
   void scalesOnlyTheWorkBeyondThatOfTheIdlePeriod() {
     SimulatedProcess process = simulator.startProcess("node", 1, createMachine(1, 1_000));
     ProcessResources resources = requireNonNull(process.getResources());
-    submitWork(process, 10 * MILLISECOND);
+    resources.startIdlePeriod();
+    submitWork(process, 8 * MILLISECOND);
     simulator.runFor(ofSeconds(1));
     resources.setScale(20, ofSeconds(1));
 
+    // With its margin, the allowance is 10 ms.
     submitWork(process, 15 * MILLISECOND);
     simulator.runFor(ofSeconds(1));
 
     assertThat(resources.getUsage().cpuNanos())
-        .isCloseTo((10 + 10 + 5 * 20) * MILLISECOND, withinPercentage(1));
+        .isCloseTo((8 + 10 + 5 * 20) * MILLISECOND, withinPercentage(1));
+  }
+
+  @Test
+  void keepsTheRealCostOfAnIdleTimerBesideOtherWork() {
+    SimulatedProcess process = simulator.startProcess("node", 1, createMachine(1, 1_000));
+    ProcessResources resources = requireNonNull(process.getResources());
+    long instructionCount = (long) (MILLISECOND / Costs.INSTRUCTION_NANOS);
+    EventLoop loop = process.getLoops().get(0);
+    loop.scheduleRepeating(100 * MILLISECOND, () -> InstructionCounter.count += instructionCount);
+    resources.startIdlePeriod();
+    simulator.runFor(ofSeconds(1));
+    resources.setScale(100, ofSeconds(1));
+    // Load would use up an allowance that it shared with the timer.
+    submitWork(process, MILLISECOND);
+    long startNanos = resources.getUsage().cpuNanos();
+
+    simulator.runFor(ofSeconds(1));
+
+    assertThat(resources.getUsage().cpuNanos() - startNanos)
+        .isCloseTo((100 + 9) * MILLISECOND, withinPercentage(3));
   }
 
   @Test
