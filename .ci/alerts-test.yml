@@ -225,3 +225,24 @@ tests:
           - exp_labels: {job: verdict, severity: critical}
             exp_annotations:
               summary: Keys without a creation time are refused until the loss is acknowledged.
+  - interval: 1m
+    input_series:
+      - series: 'verdict_certificate_expiring{job="verdict",instance="n1"}'
+        values: 0x10 1x20
+      - series: 'verdict_certificate_rejected{job="verdict",instance="n1"}'
+        values: 0x10 1x20
+    alert_rule_test:
+      - {eval_time: 10m, alertname: VerdictCertificateExpiring}
+      - {eval_time: 13m, alertname: VerdictCertificateRejected}
+      - eval_time: 11m
+        alertname: VerdictCertificateExpiring
+        exp_alerts:
+          - exp_labels: {job: verdict, instance: n1, severity: warning}
+            exp_annotations:
+              summary: The node's certificate, or that of its authority, is due for renewal.
+      - eval_time: 25m
+        alertname: VerdictCertificateRejected
+        exp_alerts:
+          - exp_labels: {job: verdict, instance: n1, severity: warning}
+            exp_annotations:
+              summary: The node cannot use its TLS store files, and would not start again.

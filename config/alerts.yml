@@ -96,6 +96,22 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Idempotency keys will fill the controller's disk within 14 days.
+      - alert: VerdictCertificateExpiring
+        expr: verdict_certificate_expiring == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The node's certificate, or that of its authority, is due for renewal.
+      - alert: VerdictCertificateExpired
+        expr: verdict_certificate_remaining_seconds < 0
+        labels: {severity: critical}
+        annotations:
+          summary: The node's certificate has expired, so new connections fail.
+      - alert: VerdictCertificateRejected
+        expr: verdict_certificate_rejected == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node cannot use its TLS store files, and would not start again.
       - alert: VerdictDiskFull
         expr: verdict_disk_full == 1
         labels: {severity: critical}

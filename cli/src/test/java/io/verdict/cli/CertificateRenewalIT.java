@@ -69,6 +69,20 @@ class CertificateRenewalIT {
     }
   }
 
+  @Test
+  void reportsARejectedStoreAndKeepsServing(@TempDir Path renewedDirectory) throws Exception {
+    // The trust store lacks this certificate.
+    SecureCluster.createStores(renewedDirectory);
+    Files.copy(
+        renewedDirectory.resolve("node.p12"),
+        secure.directory().resolve("node.p12"),
+        REPLACE_EXISTING);
+    waitForLogMessage(secure.cluster().processes().getNode(1), "handshake with itself fails");
+
+    assertThat(secure.runAdminCommand("health --wait 60"))
+        .contains("keeps its previous TLS stores");
+  }
+
   private static void copyStores(Path source, Path target) throws IOException {
     for (String name : List.of("node.p12", "admin.p12", "trust.p12")) {
       Files.copy(source.resolve(name), target.resolve(name), REPLACE_EXISTING);

@@ -350,13 +350,16 @@ class KafkaProtocolIT {
 
   @Test
   void listsOnlyItsOwnApiWhenItRefusesAnApiVersionsVersion() throws IOException {
-    ApiVersionsResponseData refusal =
-        client.exchangeRequest(new ApiVersionsRequestData(), 5, ApiVersionsResponseData.class);
+    client.sendBytes(
+        RawKafkaClient.encodeFrame(
+            new RequestHeader(ApiKeys.API_VERSIONS, (short) 6, "test", 0),
+            new ApiVersionsRequestData()));
+    ApiVersionsResponseData refusal = new ApiVersionsResponseData(client.receiveBody(), (short) 0);
 
     assertThat(refusal.errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
     assertThat(refusal.apiKeys())
         .containsExactly(
-            new ApiVersion().setApiKey(ApiKeys.API_VERSIONS.id).setMaxVersion((short) 4));
+            new ApiVersion().setApiKey(ApiKeys.API_VERSIONS.id).setMaxVersion((short) 5));
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
@@ -61,6 +62,12 @@ final class RawKafkaClient implements AutoCloseable {
   <T> T exchangeRequest(ApiMessage request, int version, Class<T> type) throws IOException {
     sendRequest(request, version);
     return receiveResponse(type);
+  }
+
+  /** Returns the next response without its correlation id, for a version that the codec lacks. */
+  ByteBufferAccessor receiveBody() throws IOException {
+    return new ByteBufferAccessor(
+        ByteBuffer.wrap(input.readNBytes(input.readInt())).position(Integer.BYTES));
   }
 
   void sendBytes(byte[] bytes) throws IOException {

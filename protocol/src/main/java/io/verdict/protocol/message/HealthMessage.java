@@ -2,9 +2,11 @@ package io.verdict.protocol.message;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.message.BrokerMessage.OpenTransaction;
 import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.metadata.PartitionSummary;
+import io.verdict.protocol.security.CertificateStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,8 @@ public sealed interface HealthMessage extends Message {
    * @param blockers the transactions that have held back its readers longest, or null if the
    *     requester may not describe the cluster
    * @param calls the sum of the reports that producers have sent it since it started
+   * @param certificate null if the requester may not describe the cluster, without TLS, and before
+   *     wire version 4
    */
   @Tag(2)
   record NodeHealth(
@@ -33,7 +37,8 @@ public sealed interface HealthMessage extends Message {
       List<Integer> relayedNodeIds,
       List<Impairment> impairments,
       @Nullable List<OpenTransaction> blockers,
-      CallReport calls)
+      CallReport calls,
+      @TaggedField(0) @Nullable CertificateStatus certificate)
       implements HealthMessage {}
 
   /**
@@ -83,6 +88,14 @@ public sealed interface HealthMessage extends Message {
       int unconfirmedQuorumCount,
       @Nullable PartitionSummary partitionSummary)
       implements HealthMessage {}
+
+  /** Asks a controller to send {@link ReachabilityConfirmed}. It needs wire version 4. */
+  @Tag(20)
+  record ConfirmReachability() implements HealthMessage, NodeOnly {}
+
+  /** Answers {@link ConfirmReachability}, on a connection that the controller has opened. */
+  @Tag(21)
+  record ReachabilityConfirmed() implements HealthMessage, NodeOnly {}
 
   /** A group that the sender leads with a quorum. */
   record LedGroup(int groupId, boolean fullyReplicated) {}

@@ -1,5 +1,6 @@
 package io.verdict.protocol.net;
 
+import io.verdict.protocol.security.CertificateStatus;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -29,6 +30,11 @@ public interface Network extends AutoCloseable {
    */
   Closeable listen(Address address, IntFunction<ConnectionHandler> handlerForLoop)
       throws IOException;
+
+  /** Returns null unless this is a node with TLS. */
+  default @Nullable CertificateStatus getCertificateStatus() {
+    return null;
+  }
 
   /** Closes all listeners and connections, without calling handlers, and stops the loops. */
   @Override

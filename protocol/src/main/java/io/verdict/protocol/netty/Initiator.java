@@ -11,7 +11,9 @@ import io.verdict.protocol.security.Credentials;
 import io.verdict.protocol.security.ScramLogin;
 import java.security.NoSuchAlgorithmException;
 import java.util.function.BiConsumer;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 import javax.security.sasl.SaslClient;
 import javax.security.sasl.SaslException;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +52,13 @@ final class Initiator {
       return;
     }
     ScramLogin login = credentials.login();
-    SslHandler tls = loop.network.createTlsHandler(credentials.tls().createClientEngine(address));
+    SSLEngine engine = credentials.tls().createClientEngine(address);
+    if (hello.endpoint().node() != null) {
+      SSLParameters parameters = engine.getSSLParameters();
+      parameters.setApplicationProtocols(new String[] {TlsAcceptor.NODE_PROTOCOL_NAME});
+      engine.setSSLParameters(parameters);
+    }
+    SslHandler tls = new SslHandler(engine, loop.network.outgoingHandshakes.bindChannel(channel));
     channel.pipeline().addFirst(tls);
     tls.handshakeFuture()
         .addListener(
@@ -61,7 +69,7 @@ final class Initiator {
               } else if (!result.isSuccess()) {
                 onFailure.accept(
                     CloseReason.LOST,
-                    "Closed during the TLS handshake; the node's security.protocol may be PLAINTEXT");
+                    "Closed during the TLS handshake; the node's security.protocol may be PLAINTEXT, or it is overloaded");
               } else if (login == null) {
                 sendHello(channel);
               } else {
@@ -76,7 +84,10 @@ final class Initiator {
     if (login == null || helloSent) {
       onFailure.accept(CloseReason.LOST, "Unexpected SCRAM challenge");
     } else {
-      loop.network.runHandshakeTask(() -> answerChallenge(channel, login, challenge));
+      loop.network
+          .outgoingHandshakes
+          .bindChannel(channel)
+          .execute(() -> answerChallenge(channel, login, challenge));
     }
   }
 

@@ -80,6 +80,12 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private long lastReceiveNanos;
   private boolean closed;
 
+  /**
+   * True while the initiator's handler examines the peer. If it closes the connection then, another
+   * node has the address, and must not get the messages that waited for the handshake.
+   */
+  private boolean isPeerUnderReview;
+
   private NettyConnection(NettyLoop loop, ConnectionHandler handler) {
     this.loop = loop;
     this.handler = handler;
@@ -175,12 +181,12 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   @Override
   public void close() {
     loop.checkThread();
-    flushSendBuffer();
-    Channel openChannel = isOpen() ? channel : null;
+    Channel openChannel = isOpen() && !isPeerUnderReview ? channel : null;
     if (openChannel == null) {
       abort(CloseReason.LOCAL, "Closed locally");
       return;
     }
+    flushSendBuffer();
     markClosed(CloseReason.LOCAL, "Closed locally");
     EventLoop.Timer closeTimer = loop.schedule(CLOSE_TIMEOUT_NANOS, openChannel::close);
     openChannel.closeFuture().addListener(unused -> closeTimer.cancel());
@@ -351,10 +357,12 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     if (defect != null) {
       abort(CloseReason.REJECTED, defect);
     } else {
+      isPeerUnderReview = true;
       completeHandshake(
           acceptance
               .endpoint()
               .createPeer(loop.findCertificatePrincipal(openChannel), acceptance.wireVersion()));
+      isPeerUnderReview = false;
     }
   }
 
@@ -363,16 +371,21 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     if (peer == null) {
       return;
     }
-    long byteCount = closed ? 0 : Math.max(0, getChargeableBytes());
-    long byteDelta = byteCount - chargedBytes;
-    if (byteDelta == 0) {
+    long bufferedBytes = closed ? 0 : getBufferedBytes();
+    if (bufferedBytes == chargedBytes) {
       return;
     }
-    chargedBytes = byteCount;
-    boolean isWithinLimit =
-        clientLimits == null
-            ? loop.network.getClientLimits().chargeNodeBytes(byteDelta)
-            : clientLimits.chargeBytes(byteDelta);
+    long smallBytes = clientLimits == null ? 0 : ClientLimits.SMALL_BUFFER_BYTES;
+    long smallDelta = Math.min(bufferedBytes, smallBytes) - Math.min(chargedBytes, smallBytes);
+    long largeDelta = bufferedBytes - chargedBytes - smallDelta;
+    chargedBytes = bufferedBytes;
+    boolean isWithinLimit;
+    if (clientLimits == null) {
+      isWithinLimit = loop.network.getClientLimits().chargeNodeBytes(largeDelta);
+    } else {
+      isWithinLimit = clientLimits.chargeSmallBuffers(smallDelta);
+      isWithinLimit &= clientLimits.chargeBytes(largeDelta);
+    }
     if (!isWithinLimit) {
       String peerKind = clientLimits == null ? "nodes" : "clients";
       REFUSALS.logEvent(() -> "Closing " + this + ": the buffers for " + peerKind + " are full");
@@ -380,12 +393,10 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     }
   }
 
-  private long getChargeableBytes() {
+  private long getBufferedBytes() {
     return clientLimits == null
-        ? getUnsentBytes() - ClientLimits.UNCHARGED_NODE_BYTES
-        : RetainedBuffers.getChargedBytes(internalBuffer())
-            + getUnsentBytes()
-            - ClientLimits.UNCHARGED_BYTES;
+        ? Math.max(0, getUnsentBytes() - ClientLimits.UNCHARGED_NODE_BYTES)
+        : RetainedBuffers.getChargedBytes(internalBuffer()) + getUnsentBytes();
   }
 
   private void completeHandshake(Peer remotePeer) {

@@ -1,5 +1,6 @@
 package io.verdict.protocol.netty;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
@@ -7,10 +8,8 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.net.Address;
@@ -22,6 +21,7 @@ import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.PacketCounts;
 import io.verdict.protocol.net.TransportRules;
 import io.verdict.protocol.security.Authenticator;
+import io.verdict.protocol.security.CertificateStatus;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -40,7 +40,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,10 +50,15 @@ public final class NettyNetwork implements Network {
   /** A client's messages go to different sockets, so pacing saves it only wake-ups. */
   private static final Duration CLIENT_MAX_PACING_INTERVAL = Duration.ofMillis(4);
 
-  private static final ThrottledLog SOCKET_REFUSALS = new ThrottledLog(NettyNetwork.class);
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyNetwork.class);
   private static final int RESOLVER_THREAD_COUNT = 4;
   private static final int MAX_QUEUED_RESOLUTIONS = 65_536;
+
+  /** Handshakes have a queue for each origin, so that clients delay no connection between nodes. */
+  final HandshakeExecutor outgoingHandshakes;
+
+  final HandshakeExecutor nodeHandshakes;
+  final HandshakeExecutor clientHandshakes;
 
   /** Tests replace it. */
   volatile Function<String, List<InetAddress>> hostLookup = NettyNetwork::lookUpHost;
@@ -63,7 +67,6 @@ public final class NettyNetwork implements Network {
   private final List<NettyLoop> loops = new ArrayList<>();
   private final Consumer<Throwable> fatalErrorHandler;
   private final ThreadPoolExecutor resolver;
-  private final ThreadPoolExecutor handshakeExecutor;
   private volatile @Nullable Authenticator authenticator;
   private volatile ClientLimits clientLimits = ClientLimits.createUnlimited();
   private volatile @Nullable NodeIdentity identity;
@@ -108,17 +111,9 @@ public final class NettyNetwork implements Network {
             new DefaultThreadFactory(name + "-resolver", true),
             new ThreadPoolExecutor.DiscardPolicy());
     resolver.allowCoreThreadTimeOut(true);
-    // A connection has at most one task here, so the connection limits bound the queue.
-    handshakeExecutor =
-        new ThreadPoolExecutor(
-            loopCount,
-            loopCount,
-            10,
-            SECONDS,
-            new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory(name + "-handshake", true),
-            new ThreadPoolExecutor.DiscardPolicy());
-    handshakeExecutor.allowCoreThreadTimeOut(true);
+    outgoingHandshakes = new HandshakeExecutor(name + "-handshake-outgoing", loopCount);
+    nodeHandshakes = new HandshakeExecutor(name + "-handshake-node", loopCount);
+    clientHandshakes = new HandshakeExecutor(name + "-handshake-client", loopCount);
     for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
       loops.add(
           new NettyLoop(
@@ -159,6 +154,12 @@ public final class NettyNetwork implements Network {
    */
   public void setAuthenticator(@Nullable Authenticator authenticator) {
     this.authenticator = authenticator;
+  }
+
+  @Override
+  public @Nullable CertificateStatus getCertificateStatus() {
+    Authenticator current = authenticator;
+    return current == null ? null : current.getTls().getCertificateStatus();
   }
 
   public void setClientLimits(ClientLimits clientLimits) {
@@ -219,7 +220,8 @@ public final class NettyNetwork implements Network {
   @Override
   public void close() {
     resolver.shutdownNow();
-    handshakeExecutor.shutdownNow();
+    List.of(outgoingHandshakes, nodeHandshakes, clientHandshakes)
+        .forEach(HandshakeExecutor::stopThreads);
     loops.forEach(NettyLoop::requestStop);
     if (loops.stream().noneMatch(NettyLoop::isCurrentThread)) {
       loops.forEach(NettyLoop::waitUntilStopped);
@@ -232,17 +234,6 @@ public final class NettyNetwork implements Network {
 
   ClientLimits getClientLimits() {
     return clientLimits;
-  }
-
-  /**
-   * Keeps public-key operations off the loops, where a burst of reconnects would delay heartbeats.
-   */
-  SslHandler createTlsHandler(SSLEngine engine) {
-    return new SslHandler(engine, handshakeExecutor);
-  }
-
-  void runHandshakeTask(Runnable task) {
-    handshakeExecutor.execute(task);
   }
 
   NettyLoop getLoopOfGroup(int groupId) {
@@ -329,18 +320,25 @@ public final class NettyNetwork implements Network {
         channel.unsafe().closeForcibly();
         return;
       }
-      if (!clientLimits.admitSocket(channel)) {
-        SOCKET_REFUSALS.logEvent(
-            () -> "Closing a new connection: too few file descriptors are free");
-        channel.unsafe().closeForcibly();
-        return;
-      }
+      AcceptedSocket socket = new AcceptedSocket(clientLimits, channel, loop.ioLoop);
       Authenticator required = authenticator;
       if (required != null) {
-        channel.pipeline().addLast(new TlsAcceptor(NettyNetwork.this, required.getTls()));
+        channel.pipeline().addLast(new TlsAcceptor(NettyNetwork.this, required.getTls(), socket));
       }
-      channel.pipeline().addLast(new ProtocolDetector(loop, handlerForLoop));
+      channel.pipeline().addLast(new ProtocolDetector(loop, handlerForLoop, socket));
       loop.ioLoop.register(channel);
+      if (context.channel().config().isAutoRead()) {
+        pauseWhileFull(context);
+      }
+    }
+
+    /** New connections wait in the kernel's backlog, which takes none of the descriptors. */
+    private void pauseWhileFull(ChannelHandlerContext context) {
+      boolean canAccept = clientLimits.canAcceptSocket();
+      context.channel().config().setAutoRead(canAccept);
+      if (!canAccept) {
+        context.executor().schedule(() -> pauseWhileFull(context), 1, MILLISECONDS);
+      }
     }
 
     /** Backs off, because accept keeps failing while the process has no free file descriptor. */

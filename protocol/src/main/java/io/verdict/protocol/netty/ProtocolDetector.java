@@ -29,20 +29,20 @@ final class ProtocolDetector extends ByteToMessageDecoder {
   /** Long, because a Kafka consumer sends its first request only when the application polls. */
   private static final long DETECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-  private static final long OVERLOADED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int PREFIX_BYTES = 2 * Integer.BYTES;
 
   private final NettyLoop loop;
   private final IntFunction<ConnectionHandler> handlerForLoop;
-  private final ClientLimits limits;
+  private final AcceptedSocket socket;
   private EventLoop.@Nullable Timer detectionTimer;
   private @Nullable ScramExchange scram;
   private boolean rejected;
 
-  ProtocolDetector(NettyLoop loop, IntFunction<ConnectionHandler> handlerForLoop) {
+  ProtocolDetector(
+      NettyLoop loop, IntFunction<ConnectionHandler> handlerForLoop, AcceptedSocket socket) {
     this.loop = loop;
     this.handlerForLoop = handlerForLoop;
-    this.limits = loop.network.getClientLimits();
+    this.socket = socket;
   }
 
   /** Tells the initiator why its handshake failed, and closes the channel. */
@@ -60,18 +60,22 @@ final class ProtocolDetector extends ByteToMessageDecoder {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    // The peer may be a node, which the limit must not exclude, so it only shortens the timeout.
-    long timeoutNanos =
-        limits.beginHandshake() ? DETECTION_TIMEOUT_NANOS : OVERLOADED_TIMEOUT_NANOS;
-    detectionTimer = loop.schedule(timeoutNanos, context::close);
+    detectionTimer = loop.schedule(DETECTION_TIMEOUT_NANOS, context::close);
   }
 
   @Override
   protected void handlerRemoved0(ChannelHandlerContext context) {
-    limits.endHandshake();
     if (detectionTimer != null) {
       detectionTimer.cancel();
     }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    if (actualReadableBytes() > 0) {
+      socket.beginHandshake(/* claimsToBeNode= */ false);
+    }
+    super.channelReadComplete(context);
   }
 
   @Override
@@ -95,9 +99,9 @@ final class ProtocolDetector extends ByteToMessageDecoder {
       return;
     }
     if (input.getInt(input.readerIndex()) != Handshake.MAGIC) {
-      if (!limits.admitConnection(context.channel())) {
+      if (!socket.admitClient()) {
         rejected = true;
-        logRejection(context.channel(), limits.describeConnectionLimit());
+        logRejection(context.channel(), describeClientLimit());
         context.close();
         return;
       }
@@ -171,9 +175,11 @@ final class ProtocolDetector extends ByteToMessageDecoder {
   }
 
   private void acceptHello(ChannelHandlerContext context, Handshake.Hello hello, Peer peer) {
-    if (peer.node() == null && !limits.admitConnection(context.channel())) {
+    if (peer.node() != null) {
+      socket.admitNode();
+    } else if (!socket.admitClient()) {
       rejected = true;
-      rejectChannel(context.channel(), limits.describeConnectionLimit());
+      rejectChannel(context.channel(), describeClientLimit());
       return;
     }
     if (scram != null) {
@@ -183,6 +189,10 @@ final class ProtocolDetector extends ByteToMessageDecoder {
     context.channel().config().setAutoRead(false);
     context.pipeline().remove(this);
     moveChannel(context.channel(), hello, peer);
+  }
+
+  private String describeClientLimit() {
+    return loop.network.getClientLimits().getSocketLimits().describeClientLimit();
   }
 
   private void moveChannel(Channel channel, Handshake.Hello hello, Peer peer) {

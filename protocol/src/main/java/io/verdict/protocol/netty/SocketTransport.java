@@ -27,8 +27,10 @@ final class SocketTransport {
   private static final RecvByteBufAllocator RECEIVE_ALLOCATOR =
       new FixedRecvByteBufAllocator(CACHED_BUFFER_BYTES).maxMessagesPerRead(32);
 
-  private static final int MAX_ACCEPTS_PER_ITERATION = 256;
   private static final boolean USE_EPOLL = Epoll.isAvailable();
+
+  /** NIO accepts a whole batch before any of its sockets is counted. */
+  private static final int MAX_ACCEPTS_PER_ITERATION = USE_EPOLL ? 256 : 16;
 
   private SocketTransport() {}
 

@@ -9,6 +9,7 @@ import io.verdict.protocol.message.TunnelMessage;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.NodeIdentity;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 /** The connections to one node that take the same route, and whether that route answers. */
 final class NetworkPath {
   private static final long NEVER = Long.MAX_VALUE;
-  private static final ConnectionHandler PROBE_HANDLER = (connection, message) -> {};
 
   /** Opens a connection along the path. */
   @FunctionalInterface
@@ -24,6 +24,7 @@ final class NetworkPath {
     Connection connect(int groupId, ConnectionHandler handler);
   }
 
+  private final int nodeId;
   private final Clock clock;
   private final TunnelTable tunnels;
   private final Connector connector;
@@ -40,7 +41,8 @@ final class NetworkPath {
   private boolean isOverdue;
   private boolean hasReceivedMessage;
 
-  NetworkPath(Clock clock, TunnelTable tunnels, Connector connector) {
+  NetworkPath(int nodeId, Clock clock, TunnelTable tunnels, Connector connector) {
+    this.nodeId = nodeId;
     this.clock = clock;
     this.tunnels = tunnels;
     this.connector = connector;
@@ -112,7 +114,7 @@ final class NetworkPath {
 
   void openProbe(int groupId) {
     if (probe == null) {
-      probe = openChannel(groupId, PROBE_HANDLER);
+      probe = openChannel(groupId, new ProbeHandler());
     }
   }
 
@@ -157,6 +159,20 @@ final class NetworkPath {
     responsiveSinceNanos = Math.min(responsiveSinceNanos, responseNanos);
     waitStartNanos = NEVER;
     isOverdue = false;
+  }
+
+  /** The pong of a node that has taken over the address says nothing about this path. */
+  private final class ProbeHandler implements ConnectionHandler {
+    @Override
+    public void onOpen(Connection opened) {
+      NodeIdentity node = opened.getPeer().node();
+      if (node == null || node.nodeId() != nodeId) {
+        opened.close();
+      }
+    }
+
+    @Override
+    public void onMessage(Connection source, Message message) {}
   }
 
   /** Observes the events of one connection, and takes out those of the tunnels that it carries. */

@@ -55,7 +55,10 @@ final class NodeLink {
     this.carrierSelector = carrierSelector;
     directPath =
         new NetworkPath(
-            loop, tunnels, (groupId, handler) -> loop.connect(this.address, groupId, handler));
+            nodeId,
+            loop,
+            tunnels,
+            (groupId, handler) -> loop.connect(this.address, groupId, handler));
   }
 
   Connection connect(Address currentAddress, int groupId, ConnectionHandler handler) {
@@ -105,7 +108,7 @@ final class NodeLink {
           return tunnel;
         };
     int relayId = requireNonNull(carrier.getPeer().node()).nodeId();
-    relayedPath = new RelayedPath(relayId, new NetworkPath(loop, tunnels, connector));
+    relayedPath = new RelayedPath(relayId, new NetworkPath(nodeId, loop, tunnels, connector));
     // It tests the same event loop, which may be all that has stalled.
     relayedPath.path.openProbe(directPath.getTestedGroupId());
     relayAttemptCount++;

@@ -16,6 +16,11 @@ public record Credentials(TlsContext tls, @Nullable ScramLogin login) {
   private static final String MECHANISM = "sasl.mechanism";
   private static final String JAAS_CONFIG = "sasl.jaas.config";
 
+  /** Returns the properties of a client in this process that shares {@code tls} with a node. */
+  public static Map<String, Object> createSharingProperties(TlsContext tls) {
+    return Map.of(PROTOCOL, tls);
+  }
+
   /** Returns whether {@link #parse} reads the property {@code name}. */
   public static boolean isSecurityProperty(String name) {
     return name.equals(PROTOCOL)
@@ -30,6 +35,9 @@ public record Credentials(TlsContext tls, @Nullable ScramLogin login) {
    * @throws IllegalArgumentException with a message that contains no secret
    */
   public static @Nullable Credentials parse(Map<String, ?> properties) {
+    if (properties.get(PROTOCOL) instanceof TlsContext sharedTls) {
+      return new Credentials(sharedTls, null);
+    }
     // Otherwise a forgotten security.protocol would silently send everything unencrypted.
     if (properties.get(PROTOCOL) == null
         && properties.keySet().stream().anyMatch(Credentials::isSecurityProperty)) {

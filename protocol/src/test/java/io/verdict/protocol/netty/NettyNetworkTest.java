@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -307,7 +308,7 @@ class NettyNetworkTest {
 
   @Test
   void closesClientWhosePartialFrameExceedsTheNodeLimit() throws Exception {
-    server.setClientLimits(new ClientLimits(10, 10_000, 1_000));
+    server.setClientLimits(new ClientLimits(10, 10_000, 1 << 30, 1_000, 0));
     try (Socket socket = new Socket(address.host(), address.port())) {
       exchangeHandshake(socket, Versions.OLDEST, Versions.LATEST);
       socket.getOutputStream().write(ByteBuffer.allocate(30_000).putInt(1 << 20).array());
@@ -324,19 +325,56 @@ class NettyNetworkTest {
   }
 
   @Test
-  void keepsAnEighthOfTheDescriptorsFree() throws Exception {
-    server.setClientLimits(new ClientLimits(1_000, 10_000, 8));
+  void tellsAClientThatTheDescriptorsAreExhausted() throws Exception {
+    // The node's own descriptors, the spare ones and the reserved shares leave six.
+    server.setClientLimits(new ClientLimits(1_000, 10_000, 1 << 30, 256, 146));
     for (int count = 0; count < 6; count++) {
       connectAndSend(0);
       clientHandler.peers.take();
     }
-    try (Socket unfinished = new Socket(address.host(), address.port());
-        Socket refused = new Socket(address.host(), address.port())) {
-      assertThat(refused.getInputStream().read()).isEqualTo(-1);
-      assertThat(exchangeHandshake(unfinished, Versions.OLDEST, Versions.LATEST))
+    try (Socket refused = new Socket(address.host(), address.port())) {
+      assertThat(exchangeHandshake(refused, Versions.OLDEST, Versions.LATEST))
           .asString()
           .contains("file descriptor limit");
     }
+  }
+
+  @Test
+  void boundsTheSumOfSmallPartialFrames() throws Exception {
+    server.setClientLimits(new ClientLimits(10, 1 << 20, 16 * 40_000, 1_000, 0));
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int count = 0; count < 3; count++) {
+        Socket socket = new Socket(address.host(), address.port());
+        sockets.add(socket);
+        exchangeHandshake(socket, Handshake.MAX_WIRE_VERSION, Handshake.MAX_WIRE_VERSION);
+        socket.setSoTimeout(1);
+        socket.getOutputStream().write(0);
+      }
+      await().until(() -> sockets.stream().anyMatch(NettyNetworkTest::isClosedByPeer));
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void sendsNothingToAPeerThatTheHandlerRejects() throws Exception {
+    ConnectionHandler rejectingHandler =
+        new ConnectionHandler() {
+          @Override
+          public void onOpen(Connection connection) {
+            connection.close();
+          }
+
+          @Override
+          public void onMessage(Connection connection, Message message) {}
+        };
+    clientLoop.execute(() -> clientLoop.connect(address, 0, rejectingHandler).send(REQUEST));
+
+    serverHandler.closeReasons.take();
+    assertThat(serverHandler.messages).isEmpty();
   }
 
   @Test
@@ -364,7 +402,8 @@ class NettyNetworkTest {
 
   @Test
   void boundsTheSumOfUnsentBytesToNodes() throws Exception {
-    client.setClientLimits(new ClientLimits(10, TransportRules.MAX_UNSENT_BYTES, 1_000));
+    client.setClientLimits(
+        new ClientLimits(10, TransportRules.MAX_UNSENT_BYTES, 1 << 30, 1_000, 0));
     serverHandler.echoing = false;
     int messageCount = 56;
     Write write = createWrite(new byte[1 << 20]);
@@ -560,6 +599,14 @@ class NettyNetworkTest {
 
   private static <T> T callOnLoop(EventLoop loop, Supplier<T> supplier) throws Exception {
     return CompletableFuture.supplyAsync(supplier, loop).get(30, SECONDS);
+  }
+
+  private static boolean isClosedByPeer(Socket socket) {
+    try {
+      return socket.getInputStream().read() < 0;
+    } catch (IOException failure) {
+      return !(failure instanceof SocketTimeoutException);
+    }
   }
 
   private static Write createWrite(byte[] payload) {

@@ -8,6 +8,7 @@ import io.verdict.protocol.message.HealthMessage.NodeHealth;
 import io.verdict.protocol.message.NodeMessage.NodeStatus;
 import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.security.CertificateStatus;
 import io.verdict.server.health.ClusterSurvey.Blocker;
 import io.verdict.server.health.ClusterSurvey.Node;
 import io.verdict.server.health.Problem.Kind;
@@ -213,6 +214,25 @@ public final class Diagnosis {
         addNodeProblem(Kind.DISK_FULL, node.id(), "has a full disk");
       }
       health.relayedNodeIds().forEach(peerId -> checkLink(node.id(), peerId));
+      if (health.certificate() != null) {
+        checkCertificate(node.id(), health.certificate());
+      }
+    }
+  }
+
+  private void checkCertificate(int nodeId, CertificateStatus certificate) {
+    long nowMillis = System.currentTimeMillis();
+    if (certificate.isExpiring(nowMillis)) {
+      addNodeProblem(
+          certificate.isExpired(nowMillis) ? Kind.CERTIFICATE_EXPIRED : Kind.CERTIFICATE_EXPIRING,
+          nodeId,
+          "needs a renewal: " + certificate.describeExpiry(nowMillis));
+    }
+    if (certificate.rejection() != null) {
+      addNodeProblem(
+          Kind.CERTIFICATE_REJECTED,
+          nodeId,
+          "keeps its previous TLS stores: " + certificate.rejection());
     }
   }
 

@@ -28,11 +28,16 @@ public record Problem(
     NODE_ISOLATED(Status.DEGRADED),
     NODE_IMPAIRED(Status.DEGRADED),
     DISK_FULL(Status.DEGRADED),
+    /** Open connections keep working, but a restarted node could not join. */
+    CERTIFICATE_EXPIRED(Status.DEGRADED),
     LINK_FAILED(Status.DEGRADED),
     UNDER_REPLICATED(Status.DEGRADED),
     /** Only a group's leader knows whether its replicas have caught up. */
     LEADER_MISSING(Status.DEGRADED),
     CONTROLLERS_DIFFER(Status.DEGRADED),
+    /** A new store password takes a rolling restart, which waits for health. */
+    CERTIFICATE_REJECTED(Status.HEALTHY),
+    CERTIFICATE_EXPIRING(Status.HEALTHY),
     /** An application may keep a transaction open on purpose, so this forbids no maintenance. */
     READERS_BLOCKED(Status.HEALTHY),
     /** Any one node may still be stopped. */

@@ -18,6 +18,7 @@ import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage.OpenTransaction;
 import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.security.CertificateStatus;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.server.coordinator.key.KeyStoreUsage;
 import io.verdict.server.health.Problem;
@@ -50,6 +51,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One scrape. Label values are enum constants and node ids only, which bounds the series. */
 final class MetricsReport {
@@ -90,6 +92,7 @@ final class MetricsReport {
               report.addStorageMetrics(node.getStorage());
               report.addSpaceMetrics(loops, node.getStorage().getMetrics().availableBytes());
               report.addProcessMetrics();
+              report.addCertificateMetrics(node.getCertificateStatus());
               report.addMemoryMetrics(node.getLoops().get(0).context().memory());
               return report;
             })
@@ -285,6 +288,24 @@ final class MetricsReport {
         "key_store_remaining_seconds",
         "Time until idempotency keys fill the disk, at the rate of the last one to two days.",
         Math.min(MAX_DAYS_LEFT, usage.computeDaysLeft(availableBytes)));
+  }
+
+  private void addCertificateMetrics(@Nullable CertificateStatus certificate) {
+    long nowMillis = System.currentTimeMillis();
+    addGauge(
+        "certificate_remaining_seconds",
+        "Time until the node's certificate, or that of one of its authorities, expires.",
+        certificate == null
+            ? MAX_DAYS_LEFT * 86_400
+            : (certificate.expiryMillis() - nowMillis) / 1e3);
+    addGauge(
+        "certificate_expiring",
+        "1 in the last fifth of that certificate's lifetime, but at most for 30 days before its expiry.",
+        certificate != null && certificate.isExpiring(nowMillis) ? 1 : 0);
+    addGauge(
+        "certificate_rejected",
+        "1 while the node keeps its previous TLS stores, because the current files are unusable.",
+        certificate == null || certificate.rejection() == null ? 0 : 1);
   }
 
   private void addProcessMetrics() {

@@ -3,6 +3,8 @@ package io.verdict.server.http;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.security.CertificateStatus;
+import io.verdict.protocol.security.TlsContext;
 import io.verdict.server.coordinator.Coordinator;
 import io.verdict.server.partition.Broker;
 import io.verdict.server.raft.core.RaftHost;
@@ -24,6 +26,7 @@ public final class ObservedNode {
 
   private final CompletableFuture<List<Loop>> servingLoops;
   private final Supplier<NodeStorage> storage;
+  private final @Nullable TlsContext tls;
   private final CompletableFuture<ControllerClocks> controllerClocks;
 
   /** Its queue is bounded by the limit on pending requests. */
@@ -40,16 +43,27 @@ public final class ObservedNode {
       @Nullable Broker broker,
       @Nullable Coordinator coordinator) {}
 
-  public ObservedNode(CompletableFuture<List<Loop>> servingLoops, Supplier<NodeStorage> storage) {
+  /** {@code tls} is null for a node without TLS. */
+  public ObservedNode(
+      CompletableFuture<List<Loop>> servingLoops,
+      Supplier<NodeStorage> storage,
+      @Nullable TlsContext tls) {
     this.servingLoops = servingLoops;
     this.storage = storage;
-    controllerClocks =
-        servingLoops
-            .thenApply(loops -> loops.get(0).context())
-            .thenCompose(
-                context ->
-                    CompletableFuture.supplyAsync(
-                        () -> new ControllerClocks(context), context.loop()));
+    this.tls = tls;
+    controllerClocks = createOnFirstLoop(ControllerClocks::new);
+  }
+
+  /** Creates a component of loop 0 once the node serves. */
+  <T> CompletableFuture<T> createOnFirstLoop(Function<LoopContext, T> factory) {
+    return servingLoops
+        .thenApply(loops -> loops.get(0).context())
+        .thenCompose(
+            context -> CompletableFuture.supplyAsync(() -> factory.apply(context), context.loop()));
+  }
+
+  @Nullable CertificateStatus getCertificateStatus() {
+    return tls == null ? null : tls.getCertificateStatus();
   }
 
   RequestClock readClock(Request request) {

@@ -2,10 +2,6 @@ package io.verdict.server.http;
 
 import com.google.common.base.Suppliers;
 import io.verdict.client.VerdictAdmin;
-import io.verdict.protocol.cluster.ClusterView;
-import io.verdict.protocol.log.GroupIds;
-import io.verdict.protocol.metadata.BrokerMetadata;
-import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import io.verdict.server.security.MetadataFilter;
@@ -23,6 +19,7 @@ final class Router {
   private final Supplier<VerdictAdmin> admin;
   private final CommitApi commits;
   private final HealthMonitor health;
+  private final ReadinessProbe readiness;
 
   /** The handlers of the paths that need a principal, apart from commits. */
   private final Map<String, BiFunction<Request, String, CompletableFuture<Response>>> handlers =
@@ -48,6 +45,7 @@ final class Router {
     commits = new CommitApi(node, access, clientProperties);
     this.node = node;
     this.access = access;
+    readiness = new ReadinessProbe(node);
     health = new HealthMonitor(admin);
     node.runIfController(health::startLogging);
     registerHandlers();
@@ -72,7 +70,7 @@ final class Router {
     if (path.equals("/health")) {
       return checkHealth();
     } else if (path.equals("/ready")) {
-      return checkReadiness();
+      return readiness.checkReadiness();
     }
     access.checkOrigin(request);
     if (handler == null) {
@@ -156,27 +154,6 @@ final class Router {
     return node.isServing()
         ? node.queryAllLoops(loop -> true).thenApply(unused -> healthy)
         : CompletableFuture.completedFuture(healthy);
-  }
-
-  private CompletableFuture<Response> checkReadiness() {
-    return node.queryAllLoops(Router::checkLoopReadiness)
-        .thenApply(unused -> Response.createJson(200, Map.of("status", "READY")));
-  }
-
-  private static boolean checkLoopReadiness(ObservedNode.Loop loop) {
-    ClusterView cluster = loop.context().cluster();
-    NodeIdentity identity = loop.context().identity();
-    BrokerMetadata broker = cluster.getMetadata().getBroker(identity.nodeId());
-    if (loop.broker() == null) {
-      if (!cluster.hasQuorum(GroupIds.METADATA)) {
-        throw HttpError.createUnavailable("The metadata log has no quorum");
-      }
-    } else if (broker == null
-        || !broker.alive()
-        || broker.incarnationId() != identity.incarnationId()) {
-      throw HttpError.createUnavailable("The broker is not registered as alive");
-    }
-    return true;
   }
 
   private static CompletableFuture<Response> toJson(CompletableFuture<?> future) {

@@ -27,7 +27,7 @@ public final class NettyKafkaTransport extends ChannelInboundHandlerAdapter
     implements KafkaTransport {
   private static final Logger LOG = LoggerFactory.getLogger(NettyKafkaTransport.class);
 
-  /** A partial frame up to this size is buffered even when the node's budget is exhausted. */
+  /** A partial frame up to this size is buffered until twice the node's budget is in use. */
   private static final int GUARANTEED_FRAME_BYTES = 64 << 10;
 
   private static final int MAX_ANONYMOUS_FRAME_BYTES = 4 << 10;
@@ -159,7 +159,9 @@ public final class NettyKafkaTransport extends ChannelInboundHandlerAdapter
         throw new IllegalStateException(
             "A request before authentication exceeds " + MAX_ANONYMOUS_FRAME_BYTES + " bytes");
       }
-      if (reservedBytes > GUARANTEED_FRAME_BYTES && budget.getAvailableBytes() < 0) {
+      if (reservedBytes > GUARANTEED_FRAME_BYTES
+          ? budget.getAvailableBytes() < 0
+          : reservedBytes > 0 && !budget.fitsHardLimit(0)) {
         throw new IllegalStateException("The node's request buffers are full");
       }
     }

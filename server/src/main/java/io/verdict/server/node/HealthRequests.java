@@ -15,9 +15,11 @@ import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.PartitionSummary;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.security.CertificateStatus;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import io.verdict.server.controller.RackSpread;
+import io.verdict.server.health.ReachabilityCheck;
 import io.verdict.server.identity.ForeignNodes;
 import io.verdict.server.partition.Broker;
 import io.verdict.server.partition.Partition;
@@ -29,10 +31,16 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reports what the node's event loops observe, for the health check. */
-record HealthRequests(LoopQueries loops, LogStore logStore, ForeignNodes foreignNodes) {
+record HealthRequests(
+    LoopQueries loops,
+    LogStore logStore,
+    ForeignNodes foreignNodes,
+    Supplier<@Nullable CertificateStatus> certificateSource) {
   /** A younger transaction is ordinary work in progress. */
   private static final long MIN_BLOCKER_AGE_MILLIS = 1_000;
 
@@ -46,6 +54,7 @@ record HealthRequests(LoopQueries loops, LogStore logStore, ForeignNodes foreign
 
   void registerHandlers() {
     LoopContext context = loops.context();
+    ReachabilityCheck.registerResponder(context);
     context
         .dispatcher()
         .register(
@@ -165,6 +174,7 @@ record HealthRequests(LoopQueries loops, LogStore logStore, ForeignNodes foreign
             new CallReport(
                 LatencyHistogram.sumBucketCounts(latencies),
                 latencies.stream().mapToLong(LatencyHistogram::getTotalNanos).sum(),
-                loops.getMetrics().stream().mapToLong(loop -> loop.unknownCalls().sum()).sum())));
+                loops.getMetrics().stream().mapToLong(loop -> loop.unknownCalls().sum()).sum()),
+            error == ErrorCode.NONE ? certificateSource.get() : null));
   }
 }

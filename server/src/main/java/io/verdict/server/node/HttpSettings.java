@@ -4,6 +4,8 @@ import com.google.common.base.Splitter;
 import io.verdict.client.BrokerExclusion;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.netty.ClientLimits;
+import io.verdict.protocol.security.Credentials;
+import io.verdict.protocol.security.TlsContext;
 import io.verdict.server.http.HttpServer;
 import io.verdict.server.http.ObservedNode;
 import io.verdict.server.security.NodeAuthenticator;
@@ -45,7 +47,12 @@ public final class HttpSettings {
         .split(security.settings().getText(Setting.HTTP_ALLOWED_HOSTS))
         .forEach(hostNames::add);
 
-    Map<String, Object> clientProperties = new HashMap<>(security.createClientProperties());
+    TlsContext tls = authenticator == null ? null : authenticator.getTls();
+    Map<String, Object> clientProperties = new HashMap<>();
+    if (tls != null) {
+      // The files may hold a certificate that the node has rejected.
+      clientProperties.putAll(Credentials.createSharingProperties(tls));
+    }
     clientProperties.put(BrokerExclusion.PROPERTY_NAME, (BrokerExclusion) node::isBrokerExcluded);
     clientProperties.put(
         "bootstrap.servers",
@@ -68,7 +75,8 @@ public final class HttpSettings {
                                         loop.broker(),
                                         loop.coordinator()))
                             .toList()),
-            node::getStorage);
+            node::getStorage,
+            tls);
     HttpServer.startServer(
         listener, observed, authenticator, hostNames, clientProperties, clientLimits);
   }

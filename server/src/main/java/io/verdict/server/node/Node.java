@@ -292,7 +292,9 @@ public final class Node {
             context, directory, positions, identityWorker, config.advertisedListener());
     new RollbackReporter(context, directory, identityWorker, founding.shardCount());
     LogStore logStore = directory.getStorage().getLogStore(loopIndex);
-    new HealthRequests(loopQueries, logStore, foreignNodes).registerHandlers();
+    new HealthRequests(
+            loopQueries, logStore, foreignNodes, environment.network()::getCertificateStatus)
+        .registerHandlers();
     RaftHost raft = new RaftHost(context, logStore, rollbackDetector, components.raft());
 
     fence.setConflictListener(rollbackDetector::recordConflict);

@@ -10,6 +10,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's place in the cluster; {@link Setting} describes each component. */
@@ -60,6 +61,17 @@ public record NodeConfig(
             getBaseMillis(settings, Setting.TIMING_ROUND_TRIP_MS),
             getBaseMillis(settings, Setting.TIMING_DISK_STALL_MS),
             getBaseMillis(settings, Setting.TIMING_PROCESS_PAUSE_MS)));
+  }
+
+  /** Returns the addresses to which other nodes and clients connect. */
+  List<Address> listAdvertisedAddresses() {
+    return Stream.concat(
+            controllers.stream()
+                .filter(controller -> controller.nodeId() == nodeId)
+                .map(Controller::address),
+            Stream.of(advertisedListener).filter(unused -> roles.contains(Role.BROKER)))
+        .distinct()
+        .toList();
   }
 
   private static int getBaseMillis(Settings settings, Setting setting) {

@@ -76,11 +76,12 @@ public record SecuritySettings(Settings settings, Path baseDirectory) {
   }
 
   /** Loads the stores. Returns null for PLAINTEXT. */
-  @Nullable NodeAuthenticator createAuthenticator() {
+  @Nullable NodeAuthenticator createAuthenticator(NodeConfig config) {
     return getProtocol() == SecurityProtocol.PLAINTEXT
         ? null
         : new NodeAuthenticator(
-            new TlsContext(createClientProperties()),
+            createClientProperties(),
+            config.listAdvertisedAddresses(),
             settings.parseValue(Setting.SSL_PRINCIPAL_MAPPING_RULES, SslPrincipalMapper::fromRules),
             getPrincipals(Setting.NODE_PRINCIPALS),
             getProtocol() == SecurityProtocol.SASL_SSL);

@@ -1,7 +1,6 @@
 package io.verdict.server.node;
 
 import com.sun.management.OperatingSystemMXBean;
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.netty.ClientLimits;
@@ -39,6 +38,7 @@ public final class ServerProcess {
   private static final int MAX_DEFAULT_LOOP_COUNT = 8;
   private static final int MAX_LOOP_COUNT = 256;
   private static final Duration RESERVE_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration DESCRIPTOR_COUNT_INTERVAL = Duration.ofSeconds(2);
 
   private final ProcessExit exit = new ProcessExit();
   private final Node node;
@@ -53,12 +53,8 @@ public final class ServerProcess {
       security.checkListener(Setting.HTTP_LISTENER, httpListener);
     }
     AccessPolicy accessPolicy = security.createPolicy();
-    NodeAuthenticator authenticator = security.createAuthenticator();
-    ClientLimits clientLimits =
-        new ClientLimits(
-            settings.getInteger(Setting.MAX_CONNECTIONS, 1, Integer.MAX_VALUE),
-            Runtime.getRuntime().maxMemory() / 4,
-            getDescriptorLimit());
+    NodeAuthenticator authenticator = security.createAuthenticator(config);
+    int maxConnections = settings.getInteger(Setting.MAX_CONNECTIONS, 1, Integer.MAX_VALUE);
     ComponentConfigs components = ComponentConfigs.parseSettings(settings);
     int loopCount = getLoopCount(settings);
     boolean isEndTxnRetryRequired = settings.getBoolean(Setting.KAFKA_END_TXN_RETRY);
@@ -66,6 +62,7 @@ public final class ServerProcess {
         settings.getInteger(
             Setting.TRANSACTION_MAX_TIMEOUT_MS, 1, KafkaProducerId.MAX_TIMEOUT_MILLIS);
     FileDisk disk = FileDisk.open(baseDirectory.resolve(settings.getText(Setting.DATA_DIR)));
+    ClientLimits clientLimits = createClientLimits(maxConnections, disk.getRoot(), loopCount);
     NettyNetwork network =
         new NettyNetwork("node", loopCount, getMaxPacingInterval(config), exit::haltProcess);
     network.setAuthenticator(authenticator);
@@ -101,6 +98,14 @@ public final class ServerProcess {
     renewReserve.run();
     EventLoop firstLoop = network.getLoops().get(0);
     firstLoop.execute(() -> firstLoop.scheduleRepeating(RESERVE_INTERVAL.toNanos(), renewReserve));
+    Worker descriptorWorker = environment.workers().createWorker("descriptors");
+    Worker.Task countDescriptors =
+        () -> clientLimits.updateDescriptorUse(DescriptorUse::countOpenDescriptors);
+    firstLoop.execute(
+        () ->
+            firstLoop.scheduleRepeating(
+                DESCRIPTOR_COUNT_INTERVAL.toNanos(),
+                () -> descriptorWorker.submit(countDescriptors)));
     node.getKafkaNode().getResources().setEndTxnRetryRequired(isEndTxnRetryRequired);
     node.getKafkaNode().getResources().setMaxTransactionTimeoutMillis(maxTransactionTimeoutMillis);
     network.setKafkaHandler(NettyKafkaTransport.createChannelHandler(node.getKafkaNode()));
@@ -148,10 +153,24 @@ public final class ServerProcess {
     return Duration.ofMillis(sharesMachine ? 30 : ownMachineMillis);
   }
 
-  private static long getDescriptorLimit() {
-    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-        ? unix.getMaxFileDescriptorCount()
-        : Long.MAX_VALUE;
+  private static ClientLimits createClientLimits(
+      int maxConnections, Path dataDirectory, int loopCount) throws IOException {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    long descriptorLimit = DescriptorUse.getLimit();
+    ClientLimits limits =
+        new ClientLimits(
+            maxConnections,
+            heapBytes / 4,
+            heapBytes,
+            descriptorLimit,
+            DescriptorUse.estimateStartupCount(dataDirectory, loopCount));
+    LOG.info(
+        "Accepting {} client connections, with max.connections={}, {} MiB of heap and {} file descriptors",
+        limits.getMaxClientCount(),
+        maxConnections,
+        heapBytes >> 20,
+        descriptorLimit);
+    return limits;
   }
 
   private static int getLoopCount(Settings settings) {

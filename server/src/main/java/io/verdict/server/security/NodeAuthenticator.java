@@ -1,6 +1,7 @@
 package io.verdict.server.security;
 
 import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.net.Address;
 import io.verdict.protocol.security.Acl;
 import io.verdict.protocol.security.Authenticator;
 import io.verdict.protocol.security.ScramExchange;
@@ -9,6 +10,7 @@ import io.verdict.protocol.security.ScramVerifier;
 import io.verdict.protocol.security.TlsContext;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -25,15 +27,19 @@ public final class NodeAuthenticator implements Authenticator {
   private final boolean scramEnabled;
   private volatile List<ClusterView> viewsByLoop = List.of();
 
+  /** Loads the stores, and checks that other nodes can reach this one at {@code addresses}. */
   public NodeAuthenticator(
-      TlsContext tls,
+      Map<String, ?> tlsProperties,
+      List<Address> addresses,
       SslPrincipalMapper principalMapper,
       Set<String> nodePrincipals,
       boolean scramEnabled) {
-    this.tls = tls;
     this.principalMapper = principalMapper;
     this.nodePrincipals = nodePrincipals;
     this.scramEnabled = scramEnabled;
+    tls =
+        new TlsContext(
+            tlsProperties, new TlsContext.NodeRequirements(addresses, this::isNodeSession));
   }
 
   /** Supplies the verifiers once the node serves. Each element is read only on its own loop. */
@@ -76,6 +82,11 @@ public final class NodeAuthenticator implements Authenticator {
       throw new SaslException("The node's security.protocol=SSL accepts certificates only");
     }
     return new ScramExchange(mechanism, user -> findAccount(loopIndex, user));
+  }
+
+  private boolean isNodeSession(SSLSession session) {
+    String principal = findCertificatePrincipal(session);
+    return principal != null && isNodePrincipal(principal);
   }
 
   public boolean acceptsPasswords() {

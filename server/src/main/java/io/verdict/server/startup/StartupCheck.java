@@ -377,6 +377,7 @@ public final class StartupCheck {
     void sendIfNeeded() {
       if (connection != null) {
         if (loop.getActiveNanos() - sendNanos > timing.getStartupConnectionTimeoutNanos()) {
+          lastError = "no response within the timeout";
           close();
         }
       } else if (answeredBy == null || reportedHistory == null) {

@@ -1,5 +1,7 @@
 package io.verdict.server.kafka.connection;
 
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.server.kafka.common.KafkaTypes;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
@@ -23,6 +25,11 @@ final class ApiVersionsHandler implements ApiHandler<ApiVersionsRequestData> {
 
   @Override
   public void handleRequest(KafkaRequest request, ApiVersionsRequestData data) {
+    Errors destinationError = checkDestination(data);
+    if (destinationError != Errors.NONE) {
+      request.sendResponse(new ApiVersionsResponseData().setErrorCode(destinationError.code()));
+      return;
+    }
     request
         .getConnection()
         .setLibrary(
@@ -55,6 +62,19 @@ final class ApiVersionsHandler implements ApiHandler<ApiVersionsRequestData> {
         createResponse().setErrorCode(Errors.UNSUPPORTED_VERSION.code());
     response.apiKeys().removeIf(api -> api.apiKey() != ApiKeys.API_VERSIONS.id);
     request.sendResponse(response, (short) 0);
+  }
+
+  /** Tells a client that this node has taken over the address of the intended one (KIP-1242). */
+  private Errors checkDestination(ApiVersionsRequestData data) {
+    if ((data.clusterId() == null) != (data.nodeId() == NodeIdentity.NO_NODE)) {
+      return Errors.INVALID_REQUEST;
+    }
+    NodeIdentity identity = loop.getContext().identity();
+    return data.clusterId() == null
+            || (data.nodeId() == identity.nodeId()
+                && data.clusterId().equals(KafkaTypes.toKafkaUuid(identity.clusterId()).toString()))
+        ? Errors.NONE
+        : Errors.REBOOTSTRAP_REQUIRED;
   }
 
   private ApiVersionsResponseData createResponse() {

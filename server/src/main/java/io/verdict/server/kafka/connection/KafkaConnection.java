@@ -1,6 +1,7 @@
 package io.verdict.server.kafka.connection;
 
 import io.verdict.protocol.ThrottledLog;
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.security.Authenticator;
@@ -56,6 +57,7 @@ public final class KafkaConnection {
   private final ArrayDeque<ByteBuffer> queuedFrames = new ArrayDeque<>();
   private final ArrayDeque<KafkaRequest> activeRequests = new ArrayDeque<>();
   private final Map<Class<?>, ConnectionAttachment> attachments = new LinkedHashMap<>();
+  private final MisdirectionDetector misdirection = new MisdirectionDetector();
   private @Nullable ClientAuthentication authentication;
   private ClientLibrary library = ClientLibrary.UNNAMED;
   private boolean hasRecentActivity;
@@ -306,9 +308,23 @@ public final class KafkaConnection {
       hasRecentActivity = true;
       ByteBuffer response = request.getResponse();
       if (response != null && !isClosed) {
+        closeIfMisdirected(request, response);
         transport.sendResponse(response);
         sendTime.recordResponse();
       }
+    }
+  }
+
+  /** Without a quorum every node refuses, so a refusal says nothing about the connection. */
+  private void closeIfMisdirected(KafkaRequest request, ByteBuffer response) {
+    if (misdirection.recordResponse(
+            request.getHeader(), response, loop.getEventLoop().getMonotonicNanos())
+        && loop.getContext().cluster().hasQuorum(GroupIds.METADATA)) {
+      REFUSALS.logEvent(
+          () ->
+              "Closing the Kafka connection from %s, whose requests are all for another node"
+                  .formatted(getClientHost()));
+      closeAfterFlush();
     }
   }
 

@@ -59,7 +59,7 @@ public final class KafkaLoop {
     this.currentTransactions = new CurrentTransactionReader(context.loop(), shards);
     this.coordinators = new TransactionCoordinators(context.cluster().getMetadata());
     this.pauses = new PauseDetector(context);
-    registerHandler(ApiKeys.API_VERSIONS, 0, 4, new ApiVersionsHandler(this));
+    registerHandler(ApiKeys.API_VERSIONS, 0, 5, new ApiVersionsHandler(this));
     ClientAuthentication.registerHandlers(this);
   }
 
