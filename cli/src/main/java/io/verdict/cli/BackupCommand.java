@@ -128,10 +128,7 @@ final class BackupCommand {
     ClusterBackup.Summary summary = option.getBackup().checkManifests();
     List<UndeliveredBatch> undeliveredBatches =
         option.getBackup().restoreNode(nodeId, dataDirectory);
-    List<String> consequences =
-        List.of(
-            ClusterLoss.ACKNOWLEDGEMENT_NOTICE,
-            "Cluster version 1 rises to 2, whatever cluster.version.max is.");
+    List<String> consequences = List.of(ClusterLoss.ACKNOWLEDGEMENT_NOTICE);
     output.printReport(
         new RestoreReport(
             nodeId,

@@ -347,7 +347,6 @@ public sealed interface CoordinatorMessage extends Message {
 
   /**
    * As {@link CommitTransaction} from a broker, but does not wait until a partition shows a record.
-   * Needs cluster version 2.
    */
   @Tag(82)
   record CommitEvenIfEmpty(TransactionId transactionId) implements CoordinatorMessage, NodeOnly {}
