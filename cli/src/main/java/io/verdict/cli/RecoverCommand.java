@@ -8,6 +8,7 @@ import io.verdict.server.identity.DirectoryIdentity;
 import io.verdict.server.recovery.LocalRecovery;
 import io.verdict.server.recovery.WorkDirectory;
 import io.verdict.server.recovery.apply.PlanApplier;
+import io.verdict.server.recovery.inspect.NodeInspector;
 import io.verdict.server.recovery.plan.InspectedCluster;
 import io.verdict.server.recovery.plan.RecoveryPlan;
 import io.verdict.server.recovery.plan.RecoveryPlanner;
@@ -105,6 +106,7 @@ final class RecoverCommand implements Callable<Integer> {
       for (Path directory : dataDirectories) {
         FileDisk disk = openDataDirectory(directory);
         closer.register(disk);
+        NodeInspector.checkKeyStores(disk);
         disks.add(disk);
       }
       LocalRecovery recovery = new LocalRecovery(disks, exclusions.nodeIds);
@@ -124,6 +126,7 @@ final class RecoverCommand implements Callable<Integer> {
       throws IOException {
     try (FileDisk disk = openDataDirectory(node.directory);
         FileDisk workDisk = FileDisk.open(work.directory)) {
+      NodeInspector.checkKeyStores(disk);
       Path file = work.directory.resolve(new WorkDirectory(workDisk).inspectNode(disk));
       options.printReport(
           new InspectionReport(file.toString()),

@@ -95,6 +95,11 @@ class RecoveryIT {
       cluster.processes().killCluster();
       deleteDisks(cluster, List.of(2, 3));
 
+      Path keyStores = getDataDirectory(cluster, 1).resolve("state");
+      Path movedStores = Files.move(keyStores, cluster.directory().resolve("moved-state"));
+      assertThat(recoverLocally(cluster, List.of(1, 4), "--exclude-node", "2,3").error())
+          .contains("'state' of node 1 is missing");
+      Files.move(movedStores, keyStores);
       assertThat(recoverLocally(cluster, List.of(1, 4), "--exclude-node", "2,3").exitCode())
           .isEqualTo(ExitCode.ERROR);
       CommandResult recovery =

@@ -3,7 +3,6 @@ package io.verdict.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Iterables;
 import io.verdict.client.ClusterLoss;
 import io.verdict.client.Committed;
 import io.verdict.client.FinalOutcome;
@@ -29,12 +28,14 @@ import io.verdict.testkit.simulator.SimulatedProcess;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking calls of the public clients on a scenario's cluster, outside its history. */
@@ -144,16 +145,21 @@ final class OutcomeClients {
 
   /** Returns how many records a consumer gets from a partition. */
   int countRecords(int groupId) {
-    Partition partition = scenario.cluster.findLeader(groupId).findPartition(groupId);
-    int recordCount = 0;
-    long offset = partition.getLogStartOffset();
+    return readValues(groupId).size();
+  }
+
+  List<String> readValues(int groupId) {
+    List<String> values = new ArrayList<>();
+    long offset = scenario.cluster.findLeader(groupId).findPartition(groupId).getLogStartOffset();
     while (true) {
       ReadResult result = readBatches(groupId, offset);
       for (ByteBuffer batch : result.batches()) {
-        recordCount += Iterables.size(MemoryRecords.readableRecords(batch).records());
+        MemoryRecords.readableRecords(batch)
+            .records()
+            .forEach(record -> values.add(record.hasValue() ? Utils.utf8(record.value()) : ""));
       }
       if (result.nextOffset() <= offset) {
-        return recordCount;
+        return values;
       }
       offset = result.nextOffset();
     }

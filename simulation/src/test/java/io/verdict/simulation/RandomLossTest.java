@@ -11,6 +11,8 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.metadata.AdminOperation.DrainBroker;
 import io.verdict.protocol.transaction.Handle;
 import io.verdict.server.raft.Replica;
+import io.verdict.server.recovery.plan.Findings;
+import io.verdict.server.recovery.plan.RecoveryPlan;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -112,12 +114,28 @@ class RandomLossTest {
 
     lostNodes.forEach(SimulatedNode::eraseDisk);
     scenario.simulation.monitor.resetHistory();
-    new SimulatedRecovery(scenario).applyPlan(List.of());
+    RecoveryPlan plan = new SimulatedRecovery(scenario).applyPlan(List.of());
     startInRandomOrder(cluster.nodes);
 
     resolveHandles();
+    checkDeliveries(plan.findings());
     appliedIndexes.forEach(
         (groupId, index) -> assertThat(getAppliedIndex(groupId)).isGreaterThanOrEqualTo(index));
+  }
+
+  /** No partition has lost a disk, so each commit is either delivered or listed. */
+  private void checkDeliveries(Findings findings) {
+    scenario.runFor(Duration.ofSeconds(20));
+    List<String> deliveredHandles =
+        operator.readValues(cluster.getMetadata().getTopic("outcomes").groupIds()[0]);
+    List<String> listedHandles =
+        findings.undeliveredBatches().stream().map(Findings.UndeliveredBatch::handle).toList();
+    assertThat(deliveredHandles).doesNotHaveDuplicates().noneMatch(listedHandles::contains);
+    answers.forEach(
+        (handle, isCommitted) ->
+            assertThat(deliveredHandles.contains(handle.toString()))
+                .as("%s is delivered", handle)
+                .isEqualTo(isCommitted && !listedHandles.contains(handle.toString())));
   }
 
   /** Returns {@code nodes} in the order in which they stopped. */
@@ -139,7 +157,8 @@ class RandomLossTest {
       try {
         Transaction transaction = producer.beginTransaction("order-" + keyCount++, null);
         handles.add(transaction.getHandle());
-        producer.sendRecord(transaction, new ProducerRecord<>("outcomes", "order"));
+        producer.sendRecord(
+            transaction, new ProducerRecord<>("outcomes", transaction.getHandle().toString()));
         scenario.context.handleCompletion(
             producer.commitTransactionAsync(transaction),
             (outcome, failure) -> {

@@ -7,18 +7,26 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.verdict.client.ClusterLoss;
 import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.log.LogEntry;
+import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.transaction.KeyState;
+import io.verdict.server.controller.MetadataRecord;
 import io.verdict.server.identity.GenerationFile;
 import io.verdict.server.identity.StagedRecovery;
 import io.verdict.server.recovery.LocalRecovery;
 import io.verdict.server.recovery.apply.PlanApplier;
+import io.verdict.server.recovery.plan.Findings;
 import io.verdict.server.recovery.plan.RecoveryPlan;
+import io.verdict.server.wal.LogEdit;
+import io.verdict.server.wal.OfflineLogEditor;
+import io.verdict.server.wal.OfflineLogReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -225,6 +233,29 @@ class RecoveryProcedureTest {
       startNodes();
       assertRecovered();
     }
+  }
+
+  @Test
+  void completesARecoveryThatRelease03HasStarted() throws IOException {
+    cluster.nodes.forEach(SimulatedNode::killProcess);
+    var start =
+        new MetadataRecord.Entry(new UUID(0x5245434F56455259L, 1), new MetadataDelta(List.of()));
+    for (SimulatedNode controller : cluster.controllers) {
+      OfflineLogReader.LogSummary log = OfflineLogReader.open(controller.disk).getLogs().get(0);
+      var entry =
+          new LogEntry(log.lastTerm(), LogEntry.Type.COMMAND, MetadataRecord.CODEC.encode(start));
+      OfflineLogEditor.applyEdits(
+          controller.disk,
+          List.of(new LogEdit.Continue(GroupIds.METADATA, log.lastIndex(), List.of(entry))));
+    }
+    startNodes();
+    assertThat(cluster.findLeader(groupId)).as("a leader by outdated metadata").isNull();
+
+    assertThat(recovery.recoverCluster().recoveredGroups())
+        .extracting(Findings.RecoveredGroup::groupId)
+        .containsExactly(GroupIds.METADATA);
+
+    assertRecovered();
   }
 
   private void loseMajorities() {

@@ -23,7 +23,7 @@ import io.verdict.server.raft.GroupLog;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.raft.Member;
 import io.verdict.server.raft.Membership;
-import io.verdict.server.raft.PositionWitness;
+import io.verdict.server.raft.PositionRecorder;
 import io.verdict.server.raft.RaftConfig;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.ReplicaHost;
@@ -58,7 +58,7 @@ public final class RaftHost implements ReplicaHost {
 
   private final LoopContext context;
   private final LogStore store;
-  private final PositionWitness witness;
+  private final PositionRecorder positionRecorder;
   private final RaftConfig config;
   private final ReplicationTiming timing;
   private final CatchUpThrottle throttle;
@@ -86,10 +86,11 @@ public final class RaftHost implements ReplicaHost {
   private record SyncWaiter(long syncNumber, RaftReplica replica, Runnable action) {}
 
   /** Must be called on the context's event loop. */
-  public RaftHost(LoopContext context, LogStore store, PositionWitness witness, RaftConfig config) {
+  public RaftHost(
+      LoopContext context, LogStore store, PositionRecorder positionRecorder, RaftConfig config) {
     this.context = context;
     this.store = store;
-    this.witness = witness;
+    this.positionRecorder = positionRecorder;
     this.config = config;
     timing = new ReplicationTiming(context.cluster().getTiming());
     throttle = new CatchUpThrottle(context.loop(), config.catchUpBytesPerSecond());
@@ -290,7 +291,7 @@ public final class RaftHost implements ReplicaHost {
         replica.getRetentionPin().renewPin();
       }
     } else if (message instanceof Heartbeat heartbeat) {
-      witness.recordPosition(connection, heartbeat.walPosition());
+      positionRecorder.recordPosition(connection, heartbeat.walPosition());
       sharedConnections.recordHeartbeat(connection);
       boolean stalled = store.getStallNanos() >= timing.getStallTimeoutNanos() / 2;
       connection.send(
@@ -432,7 +433,7 @@ public final class RaftHost implements ReplicaHost {
   }
 
   void recordPosition(Connection connection, long walPosition) {
-    witness.recordPosition(connection, walPosition);
+    positionRecorder.recordPosition(connection, walPosition);
   }
 
   void addUncommittedBytes(long deltaBytes) {

@@ -6,6 +6,7 @@ import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.runtime.Disk;
 import io.verdict.server.controller.StoredMetadata;
 import io.verdict.server.coordinator.StoredShard;
+import io.verdict.server.identity.DataDirectory;
 import io.verdict.server.identity.DirectoryIdentity;
 import io.verdict.server.identity.GenerationFile;
 import io.verdict.server.identity.RestoreMarker;
@@ -42,7 +43,7 @@ public final class NodeInspector {
       throws IOException {
     DirectoryIdentity identity = DirectoryIdentity.FILE.readRequiredRecord(disk);
     checkUsable(disk, identity);
-    OfflineLogReader reader = OfflineLogReader.open(disk);
+    OfflineLogReader reader = openLogs(disk, identity);
     NodeInspector inspector = new NodeInspector(reader, identity);
     for (String path : reader.getSegmentPaths()) {
       if (!disk.exists(path)) {
@@ -66,6 +67,32 @@ public final class NodeInspector {
         replicas,
         search.getResult(),
         List.copyOf(inspector.defects));
+  }
+
+  /**
+   * Throws for a controller whose key stores are missing, since its start would archive its logs.
+   */
+  public static void checkKeyStores(Disk disk) throws IOException {
+    DirectoryIdentity identity = DirectoryIdentity.FILE.readRequiredRecord(disk);
+    if (disk.listDirectory(DataDirectory.STATE_DIRECTORY).isEmpty()
+        && openLogs(disk, identity).getLogs().stream()
+            .anyMatch(log -> log.groupId() == GroupIds.getShardGroupId(0))) {
+      throw new IOException(
+          "The directory '%s' of node %d is missing or empty. Omit and exclude that node"
+              .formatted(DataDirectory.STATE_DIRECTORY, identity.nodeId()));
+    }
+  }
+
+  private static OfflineLogReader openLogs(Disk disk, DirectoryIdentity identity)
+      throws IOException {
+    try {
+      return OfflineLogReader.open(disk);
+    } catch (CorruptStorageException exception) {
+      throw new IOException(
+          "The logs of node %d are corrupt: %s. Omit and exclude that node"
+              .formatted(identity.nodeId(), exception.getMessage()),
+          exception);
+    }
   }
 
   private static void checkUsable(Disk disk, DirectoryIdentity identity) throws IOException {

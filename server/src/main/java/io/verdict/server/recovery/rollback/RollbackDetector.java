@@ -21,7 +21,7 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.runtime.Worker;
 import io.verdict.server.identity.DataDirectory;
-import io.verdict.server.raft.PositionWitness;
+import io.verdict.server.raft.PositionRecorder;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MessageDispatcher;
 import java.io.IOException;
@@ -37,7 +37,7 @@ import java.util.concurrent.TimeUnit;
  * positions with every connected node, and stops this node if another has seen a position that its
  * disk lacks.
  */
-public final class RollbackDetector implements PositionWitness {
+public final class RollbackDetector implements PositionRecorder {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int MAX_HELD_MESSAGE_COUNT = 100_000;
 
