@@ -25,7 +25,8 @@ final class LoadOptions {
   @Option(
       names = "--scale",
       paramLabel = "N",
-      description = "Let one simulated checkout stand for N real ones. 1 is exact, and slowest.")
+      description =
+          "Let one simulated checkout stand for N real ones. 1 scales nothing, and is slowest.")
   @Nullable Integer scale;
 
   @Option(

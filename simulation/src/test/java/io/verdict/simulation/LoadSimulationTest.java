@@ -105,7 +105,7 @@ class LoadSimulationTest {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "load.large", matches = "true", disabledReason = "3 CPU minutes")
+  @EnabledIfSystemProperty(named = "load.large", matches = "true", disabledReason = "5 CPU minutes")
   @ExpectedToFail(
       value = "a busy controller is demoted as slow, and its successor becomes as busy",
       withExceptions = MissedCriterionException.class)
