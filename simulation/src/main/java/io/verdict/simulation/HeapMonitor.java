@@ -1,6 +1,7 @@
 package io.verdict.simulation;
 
 import io.verdict.testkit.simulator.Simulator;
+import java.io.PrintStream;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -22,12 +23,7 @@ final class HeapMonitor {
 
   private static final FieldAndClassFilter SINGLETONS = Filters.IGNORE_KNOWN_SINGLETONS;
 
-  private static final MemoryMeter METER =
-      new MemoryMeter(
-          MemoryMeterStrategies.getInstance().getStrategy(List.of(MemoryMeter.Guess.SPECIFICATION)),
-          type -> isOutsideNode(type) || SINGLETONS.ignore(type),
-          Filters.getFieldFilters(true, false, true),
-          NoopMemoryMeterListener.FACTORY);
+  private static final MemoryMeter METER = createMeter();
 
   private final List<SimulatedNode> nodes;
   private final int scale;
@@ -70,6 +66,21 @@ final class HeapMonitor {
     int nodeId = node.getNodeId();
     estimatedBytes[nodeId] =
         idleBytes[nodeId] + scale * Math.max(0, measureBytes(node) - idleBytes[nodeId]);
+  }
+
+  /** On JDK 25, Jamm prints a warning to standard output, where it would corrupt a JSON report. */
+  private static MemoryMeter createMeter() {
+    PrintStream output = System.out;
+    System.setOut(System.err);
+    try {
+      return new MemoryMeter(
+          MemoryMeterStrategies.getInstance().getStrategy(List.of(MemoryMeter.Guess.SPECIFICATION)),
+          type -> isOutsideNode(type) || SINGLETONS.ignore(type),
+          Filters.getFieldFilters(true, false, true),
+          NoopMemoryMeterListener.FACTORY);
+    } finally {
+      System.setOut(output);
+    }
   }
 
   private static long measureBytes(SimulatedNode node) {
