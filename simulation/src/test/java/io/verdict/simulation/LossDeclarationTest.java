@@ -106,15 +106,22 @@ class LossDeclarationTest {
         .isInstanceOf(Aborted.class);
   }
 
-  /** Each restore draws another gap in log time, so several restores cover both orders of gaps. */
+  /**
+   * Each restore draws another gap in log time. With one shard, no other shard's longer gap reveals
+   * it.
+   */
   @Test
   void producerThatWasIdleThroughRepeatedRestoresCommitsItsNextTransaction() throws IOException {
-    var producer = clients.openProducer(null);
-    ClusterCopy backup = ClusterCopy.createBackup(scenario, clients.getNow());
+    Scenario oneShard = Scenario.startClusterWithTinyStorage();
+    OutcomeClients application = new OutcomeClients(oneShard);
+    var producer = application.openProducer(null);
+    ClusterCopy backup = ClusterCopy.createBackup(oneShard, application.getNow());
     for (int restoreCount = 0; restoreCount < 6; restoreCount++) {
-      restoreNodes(backup);
+      backup.replaceDisks(oneShard.cluster.nodes);
+      oneShard.cluster.startNodes();
+      oneShard.runFor(Duration.ofSeconds(5));
 
-      assertThat(clients.waitFor(producer.commitTransactionAsync(producer.beginTransaction())))
+      assertThat(application.waitFor(producer.commitTransactionAsync(producer.beginTransaction())))
           .isInstanceOf(Committed.class);
     }
   }
