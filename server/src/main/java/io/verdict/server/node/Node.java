@@ -197,6 +197,12 @@ public final class Node {
   }
 
   private void startLoops(Founding founding) {
+    if (founding.shardCount() != config.shardCount()) {
+      LOG.warn(
+          "state.shard.count={} has no effect, because the cluster was founded with {} shards",
+          config.shardCount(),
+          founding.shardCount());
+    }
     environment.network().setLocalIdentity(directory.getNodeIdentity());
     for (int index = 0; index < loops.size(); index++) {
       int loopIndex = index;
