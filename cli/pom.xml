@@ -122,6 +122,8 @@
         <configuration>
           <!-- Each test class runs whole clusters, so it gets 4 cores if there are that many. -->
           <forkCount>${it.fork.count}</forkCount>
+          <!-- UpgradeIT takes longest, so it must start early. -->
+          <runOrder>reversealphabetical</runOrder>
           <environmentVariables>
             <VERDICT_SERVER_JAVA_OPTS>-Xms64m -XX:-AlwaysPreTouch</VERDICT_SERVER_JAVA_OPTS>
           </environmentVariables>
