@@ -71,6 +71,24 @@ def produce_value(servers, topic, codec, value):
         sys.exit(f"Delivery reports: {errors}")
 
 
+def produce_after_refusal(servers, topic, is_gapless):
+    """Prints whether the producer continues after a record that exceeds the topic's limit."""
+    producer = Producer({
+        "bootstrap.servers": servers,
+        "enable.idempotence": True,
+        "enable.gapless.guarantee": is_gapless,
+        "message.timeout.ms": 0,
+        "message.max.bytes": 4 << 20,
+    })
+    try:
+        for value in ("a" * (2 << 20), "next"):
+            producer.produce(topic, value)
+            producer.flush(TIMEOUT_SECONDS)
+        print("continued")
+    except (KafkaException, SystemError) as failure:
+        print((failure.__cause__ or failure).args[0].name())
+
+
 def write_transactions(servers, topic, stop_file):
     """Writes each number to three partitions and prints its outcome, until stop_file exists."""
     producer = None
@@ -146,6 +164,7 @@ COMMANDS = {
     "consume": consume_to_end,
     "group": consume_in_group,
     "produce": produce_value,
+    "refusal": produce_after_refusal,
     "transactions": write_transactions,
     "recover": recover_from_errors,
 }

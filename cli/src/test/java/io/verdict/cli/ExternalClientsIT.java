@@ -177,6 +177,16 @@ class ExternalClientsIT {
         .containsExactly(value, value);
   }
 
+  /** To continue, librdkafka starts an epoch in which it would repeat unacknowledged records. */
+  @ParameterizedTest
+  @CsvSource({"false, continued", "true, _GAPLESS_GUARANTEE"})
+  void librdkafkaStopsAfterARefusedRecordOnlyWithItsGaplessGuarantee(
+      String isGapless, String expected) throws Exception {
+    String topic = clients.createTopic("gapless-" + isGapless, 1).get(0).topic();
+
+    assertThat(getLines(runPython("refusal", topic, isGapless))).containsExactly(expected);
+  }
+
   @Test
   void acceptsTheIdempotentProducerOfJava3() throws Exception {
     TopicPartition partition = clients.createTopic("java3", 1).get(0);

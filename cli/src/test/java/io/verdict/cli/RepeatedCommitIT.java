@@ -25,7 +25,6 @@ import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The stock Java producer repeats a commit that timed out although it was logged. */
 class RepeatedCommitIT {
@@ -40,21 +39,11 @@ class RepeatedCommitIT {
     repeatCommit(/* sendsAfterTimeout= */ false);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "rejected-send-fails-repeated-commit: the batch's fatal error reaches the commit",
-      withExceptions = KafkaException.class)
-  void repeatedCommitSucceedsAfterARejectedSend() throws Exception {
-    repeatCommit(/* sendsAfterTimeout= */ true);
-  }
-
   /** An abortable error would tell the application that the transaction has not committed. */
   @Test
-  void repeatedCommitIsNotAbortableAfterARejectedSend() {
-    assertThatThrownBy(() -> repeatCommit(/* sendsAfterTimeout= */ true))
-        .isInstanceOf(KafkaException.class)
-        .extracting(Throwables::getRootCause)
-        .isInstanceOf(InvalidPidMappingException.class);
+  void repeatedCommitIsFatalAfterARejectedSendAndTheLatestTransactionIsCommitted()
+      throws Exception {
+    repeatCommit(/* sendsAfterTimeout= */ true);
   }
 
   private static void repeatCommit(boolean sendsAfterTimeout) throws Exception {
@@ -90,8 +79,20 @@ class RepeatedCommitIT {
           resumeSignal.complete(null);
         }
 
-        producer.commitTransaction();
+        if (sendsAfterTimeout) {
+          assertThatThrownBy(producer::commitTransaction)
+              .isInstanceOf(KafkaException.class)
+              .extracting(Throwables::getRootCause)
+              .isInstanceOf(InvalidPidMappingException.class);
+        } else {
+          producer.commitTransaction();
+        }
       }
+      assertThat(
+              cluster
+                  .runClientCommand("txn", "latest", "--transactional-id", TRANSACTIONAL_ID)
+                  .output())
+          .contains("outcome: COMMITTED");
       assertThat(
               admin
                   .listOffsets(Map.of(PARTITION, OffsetSpec.latest()))

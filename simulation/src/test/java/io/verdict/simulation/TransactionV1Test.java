@@ -28,7 +28,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No delayed request of librdkafka joins or ends a later transaction, and no answer is wrong. */
 class TransactionV1Test {
@@ -247,12 +246,19 @@ class TransactionV1Test {
     assertThat(abortTransaction()).isEqualTo(Errors.INVALID_TXN_STATE);
   }
 
+  /** The cluster has received the same requests as after a commit whose response was lost. */
   @Test
-  @ExpectedToFail("librdkafka-unknown-outcome: it equals the abort after a lost commit response")
-  void abortSucceedsAfterALostAddRequest() {
+  void abortAfterALostAddRequestIsFatalAndANewProducerContinues() {
     client.connections.closeConnections();
+    assertThat(abortTransaction()).isEqualTo(Errors.INVALID_TXN_STATE);
 
-    assertThat(abortTransaction()).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
+    OutcomeClients clients = new OutcomeClients(scenario);
+    assertThat(clients.waitFor(clients.admin.findLatestTransactionAsync(TRANSACTIONAL_ID)))
+        .as("the previous transaction, so the one in doubt wrote nothing")
+        .hasValueSatisfying(handle -> assertThat(handle.transactionId().sequence()).isZero());
+    epoch = new ProtocolV1Epoch(TRANSACTIONAL_ID, client.initializeProducer(TRANSACTIONAL_ID));
+    writeRecord();
+    assertThat(commitTransaction()).isEqualTo(Errors.NONE);
   }
 
   @Test
