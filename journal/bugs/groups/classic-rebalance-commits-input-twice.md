@@ -6,3 +6,5 @@
 - **Why the coordinator cannot tell:** it sees a join, a fetch of offset 0, and commits of 3 and 4. A correct client that polls three records and then one sends the same, and so does this one if it polls three records and then those and a fourth. Only refusing the first transaction after every rebalance would stop it.
 - **Tried:** that refusal, by treating every join of a librdkafka member as a rejoin. Two correct confluent-kafka members that seek after an abort had one abort. Two that rewind by resubscribing kept aborting each other, because each abort causes the next rebalance: 10 aborts in 32 s, at half the throughput. Members that restart after an error would do the same, and cannot be recognized. That is worse than the bug, so it was reverted.
 - **Test, expected to fail:** `PartitionOwnershipTest.commitsInputOfClassicMemberOnceAfterAnOrdinaryRebalance`.
+
+The open case is now a [documented limit](../../decisions/stock-client-limits.md), which names the test that replaced the expected failure.

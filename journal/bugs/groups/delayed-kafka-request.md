@@ -32,3 +32,5 @@ and DeleteRecords with offset -1 from a non-Java client or as a Java client's pr
   that client keeps its connection when a call times out. For a pipelined request a retry proves nothing either, because the next request may have been sent before the refusal.
 
 Test, expected to fail: `delayedGroupDeletionWithALateCloseKeepsALaterOffset`.
+
+The open case is now a [documented limit](../../decisions/stock-client-limits.md), which names the test that replaced the expected failure.

@@ -11,3 +11,5 @@
 - **Cost:** those errors, two messages of wire version 3, and one query per broker and partition. While a partition is offline, Java's listing times out.
 - **Open:** a non-Java listing that takes over 10 s, or whose list of brokers is older than both that and its connections. A request identifies no listing, so the former coordinator receives the same bytes as from a new listing. It would have to answer every later listing with duplicates or an error. Brokers of earlier releases answer as before.
 - **Tests:** `GroupListingTest`, `CoordinatorChangeTest.listsAGroupWhoseCoordinatorChangesDuringTheListing`. Expected to fail: `slowLibrdkafkaListingIsCompleteOrHasAnError`.
+
+The open case is now a [documented limit](../../decisions/stock-client-limits.md), which names the test that replaced the expected failure.

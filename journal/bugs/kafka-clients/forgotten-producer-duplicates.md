@@ -28,3 +28,5 @@ Below cluster version 3 a leader writes no such entry, because released nodes ca
 Tests: in `IdempotentSequenceTest`, `retryOfAForgottenProducerIsWrittenOnce`, `retryOfAForgottenProducerAmongManyIsWrittenOnce`, `newBatchOfAForgottenProducerIsWritten`
 and `newBatchBehindAForgottenProducersRetryIsRetriable`. `retryIsWrittenOnceAfterItsProducersExpirationEntryWasDeleted`,
 `retryOfAForgottenProducerWithACurrentTimestampIsWrittenOnce` and `retryOfAProducerThatExpiredAtClusterVersion2IsWrittenOnce` are expected to fail.
+
+The open case is now a [documented limit](../../decisions/stock-client-limits.md), which names the test that replaced the expected failure.

@@ -1,4 +1,4 @@
-# kafkajs drops records when a leadership moves (partly fixed)
+# kafkajs drops records when a leadership moves (fixed by a proxy)
 
 - **Found by:** an independent tester, in a rolling restart.
 - **Showed:** 8 of about 4,000 records of resolved calls were never stored.
@@ -53,3 +53,5 @@ concurrent call. With one partition per broker, the brokers see the same request
 
 **Tests:** in `ExternalClientsIT`, `kafkajsResendsToAMovedPartition`, `kafkajsRejectsACallWhosePartitionMovesToABrokerThatHasAcknowledged` and `kafkajsGetsNoRejectionOfAnIdempotentCall`.
 `kafkajsDropsNothingWithOnePartitionPerBroker` and `kafkajsDropsNothingOfAnIdempotentCall` are expected to fail.
+
+[A proxy](../../decisions/kafkajs-proxy.md) has since replaced the guard and these tests. The guard is in commit b5d44df6.

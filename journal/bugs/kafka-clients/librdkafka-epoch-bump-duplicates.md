@@ -25,3 +25,5 @@ The broker sends and receives the same bytes in both cases, and cannot know whet
 So the remedy needs both settings. By the source, a transactional producer aborts instead of renumbering.
 
 **Test.** `IdempotentSequenceTest.retryUnderANewEpochIsWrittenOnce`, expected to fail.
+
+The open case is now a [documented limit](../../decisions/stock-client-limits.md), which names the test that replaced the expected failure.

@@ -16,3 +16,5 @@ Found by reading, with the other limits of [protocol V1](../../decisions/kafka-t
 Tests, in `TransactionV1Test`: `abortOfAnUnwrittenTransactionSucceedsOnANewConnection`, `abortOfAnUnwrittenTransactionSucceedsAfterAnAddOnANewConnection`,
 `abortFailsAfterADelayedAddAndACommitWithALostResponse` and `abortFailsAfterADelayedRepetitionOfAnAddAndACommitWithALostResponse`.
 `abortSucceedsAfterALostAddRequest` is expected to fail.
+
+The open case is now a [documented limit](../../decisions/stock-client-limits.md), which names the test that replaced the expected failure.

@@ -38,3 +38,5 @@ The cause is in the client: `KafkaProducer.doSend` appends the record before `ma
 
 Tests: in `RegisteredTransactionTest`, `batchAfterItsCommitIsNotAbortableAfterFencing`, `batchAfterItsCommitIsNotAbortableWithoutAQuorum` and `invalidBatchIsAbortableOnlyBeforeItsCommit`.
 Its `batchAfterACommitThatItsPartitionMissedIsNotAbortableWithoutAQuorum` and `RepeatedCommitIT.repeatedCommitSucceedsAfterARejectedSend` are expected to fail.
+
+The open case is now a [documented limit](../../decisions/stock-client-limits.md), which names the test that replaced the expected failure.

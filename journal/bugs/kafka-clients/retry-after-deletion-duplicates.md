@@ -22,3 +22,5 @@ a 384 MiB heap with 1.4 million pairs of producer and partition, which fit befor
 The offsets cannot be derived either: two logs that interleave another producer's batch differently leave the same state after the deletion. Keeping them on disk would make
 retention read each segment and append an entry before it frees space, which a full follower refuses. Postponing deletions until no retry can arrive has no bound, since
 `delivery.timeout.ms` has none. The answer itself is true: the batch was written once, and the client reports that it has no offset.
+
+The open case is now a [documented limit](../../decisions/stock-client-limits.md), which names the test that replaced the expected failure.
