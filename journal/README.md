@@ -30,13 +30,19 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Commit over HTTP](decisions/http-commit.md)
 - [The HTTP service](decisions/http-service.md)
 - [The independent check](decisions/independent-check.md)
+- [Every KIP-848 join gets an unused epoch](decisions/join-epochs.md)
 - [Kafka's Producer interface on the native client](decisions/kafka-producer-interface.md)
 - [The Kafka protocol](decisions/kafka-protocol.md)
 - [Transaction protocol V1, for librdkafka](decisions/kafka-transactions-v1.md)
+- [One broker is the leader of every partition for kafkajs](decisions/kafkajs-proxy.md)
 - [The idempotency key store](decisions/key-store.md)
 - [Partition leadership follows service](decisions/leadership-follows-service.md)
 - [Routing around a failed link](decisions/link-routing.md)
+- [Memory budgets](decisions/memory-budgets.md)
 - [Native client](decisions/native-client.md)
+- [Recovery is offline](decisions/offline-recovery.md)
+- [An offset commit is stored or it fails](decisions/offset-commits.md)
+- [Version 3 is the oldest that a node speaks](decisions/oldest-supported-version.md)
 - [Overload](decisions/overload.md)
 - [An own Raft rather than a library](decisions/own-raft.md)
 - [Transactions inside a partition](decisions/partition-transactions.md)
@@ -46,8 +52,11 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Rollbacks of the whole cluster](decisions/rollbacks.md)
 - [Security and hostile input](decisions/security.md)
 - [One WAL per node, segments per group](decisions/shared-wal.md)
+- [Costs in the simulator](decisions/simulator-costs.md)
 - [A slow transaction delays only itself](decisions/slow-transactions.md)
+- [The Spring starter refuses listeners that it cannot make safe](decisions/spring-listener-forms.md)
 - [Where the state log lives](decisions/state-log-placement.md)
+- [Which faults of stock clients no broker can remove](decisions/stock-client-limits.md)
 - [Modules and state types](decisions/structure.md)
 - [Tagged optional fields](decisions/tagged-fields.md)
 - [The timing model and the cluster version](decisions/timing-model.md)
@@ -73,6 +82,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [What existing log systems do about a commit's outcome](experiments/prior-art.md)
 - [Bugs found by CI and by following the manual](experiments/release-testing.md)
 - [Separate machines](experiments/separate-machines.md)
+- [The simulator's costs against real clusters](experiments/simulator-calibration.md)
 - [Single faults on one machine](experiments/single-faults.md)
 - [The soak test](experiments/soak.md)
 - [Trade-offs measured both ways](experiments/trade-offs.md)
