@@ -10,8 +10,8 @@ import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.kstream.TimeWindows;
 
 /**
- * Counts the "purchases" of each customer, in total and per day, and joins each total with the table
- * "customers". The arguments are bootstrap.servers and state.dir.
+ * Counts the "purchases" of each customer, in total and per day, and joins each total with the
+ * table "customers". The arguments are bootstrap.servers and state.dir.
  */
 public class CountingStreamsApplication {
   public static void main(String[] arguments) {

@@ -35,9 +35,18 @@ public class SpringConsumer {
     container.start();
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", arguments[0]))) {
       long endOffset =
-          admin.listOffsets(Map.of(partition, OffsetSpec.latest())).all().get().get(partition).offset();
-      while (admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata().get()
-              .get(partition).offset()
+          admin
+              .listOffsets(Map.of(partition, OffsetSpec.latest()))
+              .all()
+              .get()
+              .get(partition)
+              .offset();
+      while (admin
+              .listConsumerGroupOffsets(groupId)
+              .partitionsToOffsetAndMetadata()
+              .get()
+              .get(partition)
+              .offset()
           != endOffset) {
         Thread.sleep(100);
       }

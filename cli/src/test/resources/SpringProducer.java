@@ -12,7 +12,9 @@ public class SpringProducer {
     String topic = arguments[1];
     var factory =
         new DefaultKafkaProducerFactory<>(
-            Map.of("bootstrap.servers", arguments[0]), new StringSerializer(), new StringSerializer());
+            Map.of("bootstrap.servers", arguments[0]),
+            new StringSerializer(),
+            new StringSerializer());
     factory.setTransactionIdPrefix(topic);
     KafkaTemplate<String, String> template = new KafkaTemplate<>(factory);
     try {

@@ -25,12 +25,18 @@ public class StallingStreamsApplication {
         .to("output");
     Map<String, Object> settings =
         Map.of(
-            "application.id", "copier",
-            "bootstrap.servers", arguments[0],
-            "processing.guarantee", "exactly_once_v2",
-            "transaction.timeout.ms", TRANSACTION_TIMEOUT_MILLIS,
-            "default.key.serde", Serdes.StringSerde.class,
-            "default.value.serde", Serdes.StringSerde.class);
+            "application.id",
+            "copier",
+            "bootstrap.servers",
+            arguments[0],
+            "processing.guarantee",
+            "exactly_once_v2",
+            "transaction.timeout.ms",
+            TRANSACTION_TIMEOUT_MILLIS,
+            "default.key.serde",
+            Serdes.StringSerde.class,
+            "default.value.serde",
+            Serdes.StringSerde.class);
     new KafkaStreams(builder.build(), new StreamsConfig(settings)).start();
   }
 

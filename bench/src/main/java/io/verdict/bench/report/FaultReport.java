@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param electionCount the elections of the metadata log and the shards in the measured time
  * @param partitionLeaderChangeCount the new leader epochs of the workload's partitions in that time
  * @param disruptedSeconds for how long some quorum may have been lost, which pauses time limits
- * @param calmLatency of the checkouts from the end of the warm-up until a second before the
- *     first of {@code impacts}
+ * @param calmLatency of the checkouts from the end of the warm-up until a second before the first
+ *     of {@code impacts}
  * @param impacts one for each occurrence of a fault whose schedule starts after the warm-up
  * @param errors faults that were not injected, and nodes that did not return; each fails the run
  */
