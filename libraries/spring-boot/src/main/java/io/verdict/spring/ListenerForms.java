@@ -10,15 +10,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
-import java.util.concurrent.CompletionStage;
-import java.util.concurrent.Flow;
-import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.framework.AopProxyUtils;
 import org.springframework.aop.support.AopUtils;
 import org.springframework.beans.DirectFieldAccessor;
-import org.springframework.core.ReactiveAdapterRegistry;
 import org.springframework.kafka.core.ConsumerFactory;
 import org.springframework.kafka.listener.AbstractMessageListenerContainer;
 import org.springframework.kafka.listener.BatchMessageListener;
@@ -118,7 +114,6 @@ final class ListenerForms {
     return Boolean.parseBoolean(value.toString().strip());
   }
 
-  /** Spring's {@code isAsyncReplies} misses methods that declare a supertype of their future. */
   private static Optional<String> findListenerDefect(@Nullable Object listener) {
     if (listener == null) {
       return Optional.empty();
@@ -163,24 +158,18 @@ final class ListenerForms {
     String defect;
     if (hasAnnotation(method, Async.class) || hasAnnotation(beanClass, Async.class)) {
       defect = "is @Async";
-    } else if (mayBeAsynchronous(method.getReturnType())) {
-      defect = "returns %s, which can be asynchronous".formatted(method.getReturnType().getName());
+    } else if (method.getReturnType() != void.class) {
+      // This includes futures, publishers and Kotlin's suspend functions.
+      defect =
+          "returns %s, and Spring commits the offset even if a result or its reply fails"
+              .formatted(method.getReturnType().getName());
     } else {
       return Optional.empty();
     }
     return Optional.of(
-        ("its method %s.%s %s. Use a synchronous method, which returns void or its reply's"
-                + " concrete type, and raise the container's concurrency if necessary")
+        ("its method %s.%s %s. Use a synchronous void method that sends with KafkaTemplate,"
+                + " and raise the container's concurrency if necessary")
             .formatted(beanClass.getName(), method.getName(), defect));
-  }
-
-  /** Kotlin's {@code suspend} functions return {@code Object}. */
-  private static boolean mayBeAsynchronous(Class<?> type) {
-    return type == Object.class
-        || Future.class.isAssignableFrom(type)
-        || CompletionStage.class.isAssignableFrom(type)
-        || Flow.Publisher.class.isAssignableFrom(type)
-        || ReactiveAdapterRegistry.getSharedInstance().getAdapter(type) != null;
   }
 
   private static @Nullable Object readField(@Nullable Object owner, String name) {

@@ -43,6 +43,11 @@ class ListenerFormsTest {
 
   static class SynchronousListener {
     @KafkaListener(id = LISTENER_ID, topics = TOPIC)
+    void processOrder(String order) {}
+  }
+
+  static class ReplyListener {
+    @KafkaListener(id = LISTENER_ID, topics = TOPIC)
     String processOrder(String order) {
       return order;
     }
@@ -194,6 +199,9 @@ class ListenerFormsTest {
               fixture.factory.setContainerCustomizer(
                   container -> container.getContainerProperties().setAdviceChain(advice));
             }),
+        createForm(ReplyListener.class, "returns java.lang.String", fixture -> {}),
+        createForm(
+            ReplyListener.class, "returns java.lang.String", ListenerFixture::enableTransactions),
         createForm(ObjectListener.class, "returns java.lang.Object", fixture -> {}),
         createForm(PublisherListener.class, "Flow$Publisher", fixture -> {}),
         createForm(AsyncMethodListener.class, "processOrder is @Async", fixture -> {}),
@@ -241,7 +249,7 @@ class ListenerFormsTest {
   }
 
   @Test
-  void acceptsASynchronousReply() throws InterruptedException {
+  void acceptsASynchronousVoidMethod() throws InterruptedException {
     fixture.context.register(SynchronousListener.class);
     fixture.startContext();
     fixture.waitForInputEnd();
