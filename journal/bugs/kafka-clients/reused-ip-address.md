@@ -14,3 +14,6 @@ Three defects between nodes were found by reading:
 - The JVM cached an address for 30 s, and a failed lookup for 10 s. A node now caches both for 1 s.
 
 **Tests.** `AddressReuseIT`, `MisdirectionDetectorTest`, `NettyNetworkTest.sendsNothingToAPeerThatTheHandlerRejects`. The probe and the cache have none.
+
+The first version decoded any response of up to 1 MiB. `CollidingKeysTest.answersDeleteRecords` then timed out: Kafka decodes some responses into hash tables, which takes cubic time if the client's keys collide.
+Such responses are now sampled only up to 2 KiB. So a client without ApiVersions 5 whose Produce requests all have over about 50 partitions is not disconnected.

@@ -24,6 +24,17 @@ final class MisdirectionDetector {
   /** A refusal of 10,000 partitions is smaller. */
   private static final int MAX_SAMPLE_BYTES = 1 << 20;
 
+  /** Decoding a hash table whose keys a client made collide takes cubic time. */
+  private static final int MAX_KEYED_SAMPLE_BYTES = 2 << 10;
+
+  private static final Set<ApiKeys> APIS_WITHOUT_HASH_TABLES =
+      Set.of(
+          ApiKeys.FETCH,
+          ApiKeys.LIST_OFFSETS,
+          ApiKeys.OFFSET_COMMIT,
+          ApiKeys.OFFSET_FETCH,
+          ApiKeys.TXN_OFFSET_COMMIT);
+
   private static final Set<Errors> REFUSALS =
       Set.of(Errors.NOT_LEADER_OR_FOLLOWER, Errors.NOT_COORDINATOR);
 
@@ -50,7 +61,11 @@ final class MisdirectionDetector {
   }
 
   private static boolean isRefusal(RequestHeader request, ByteBuffer response) {
-    if (response.remaining() > MAX_SAMPLE_BYTES) {
+    int maxBytes =
+        APIS_WITHOUT_HASH_TABLES.contains(request.apiKey())
+            ? MAX_SAMPLE_BYTES
+            : MAX_KEYED_SAMPLE_BYTES;
+    if (response.remaining() > maxBytes) {
       return false;
     }
     Map<Errors, Integer> errorCounts;
