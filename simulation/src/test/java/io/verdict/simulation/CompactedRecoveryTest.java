@@ -103,7 +103,11 @@ class CompactedRecoveryTest {
   void keepsTheChunksOfAPartialCopyIfNoWriteFollowedAnEarlierRecovery() throws IOException {
     List<SimulatedNode> hosts = createTopic(3, 0);
     recoverWithout(hosts.subList(0, 2));
-    hosts.get(2).killProcess();
+    // The follower needs a snapshot only if it misses an entry. An election appends one without a
+    // write, whichever replica was the leader.
+    hosts.forEach(SimulatedNode::killProcess);
+    hosts.subList(0, 2).forEach(SimulatedNode::startProcess);
+    scenario.waitUntil(Duration.ofSeconds(20), () -> scenario.cluster.findLeader(groupId) != null);
     compactTopic();
     resumeCopyUntilFirstChunk(hosts.get(2));
 
@@ -143,7 +147,7 @@ class CompactedRecoveryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 1", "4, 2", "5, 3", "5, 4"})
+  @CsvSource({"2, 1", "4, 2", "5, 4"})
   void recoversFromFullSurvivors(int replicationFactor, int lostCount) throws IOException {
     List<SimulatedNode> hosts = createTopic(replicationFactor, 1);
     hosts.subList(lostCount, replicationFactor).forEach(this::fillDisk);
@@ -151,6 +155,36 @@ class CompactedRecoveryTest {
     recoverWithout(hosts.subList(0, lostCount));
 
     assertThat(readKeys()).contains("key0", "key1", "key2", "key3");
+  }
+
+  @Test
+  void recoversFromTwoFullSurvivorsAndRestoresAllVotersOnceTheyHaveSpace() throws IOException {
+    List<SimulatedNode> survivors = recoverFromTwoFullSurvivorsOfFive();
+    assertThat(readKeys()).contains("key0", "key1", "key2", "key3");
+
+    survivors.forEach(survivor -> survivor.disk.clearFaults());
+
+    scenario.waitUntilReplicated();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "full-survivor-stays-learner: its promotion needs disk space",
+      withExceptions = AssertionError.class)
+  void restoresTheVoteOfASecondFullSurvivor() throws IOException {
+    recoverFromTwoFullSurvivorsOfFive();
+
+    scenario.waitUntilReplicated();
+  }
+
+  /** Returns the survivors, whose disks are still full. */
+  private List<SimulatedNode> recoverFromTwoFullSurvivorsOfFive() throws IOException {
+    List<SimulatedNode> hosts = createTopic(5, 1);
+    List<SimulatedNode> survivors = hosts.subList(3, 5);
+    survivors.forEach(this::fillDisk);
+    runRecoveryWithout(hosts.subList(0, 3));
+    scenario.runFor(Duration.ofSeconds(30));
+    return survivors;
   }
 
   @Test
