@@ -43,8 +43,10 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Recovery is offline](decisions/offline-recovery.md)
 - [An offset commit is stored or it fails](decisions/offset-commits.md)
 - [Version 3 is the oldest that a node speaks](decisions/oldest-supported-version.md)
+- [Workloads for overloads and the sale](decisions/overload-workloads.md)
 - [Overload](decisions/overload.md)
 - [An own Raft rather than a library](decisions/own-raft.md)
+- [Splitting the flat packages](decisions/package-layout.md)
 - [Transactions inside a partition](decisions/partition-transactions.md)
 - [Placement, failover and metadata distribution](decisions/placement-and-failover.md)
 - [Evidence of a quorum](decisions/quorum-evidence.md)
