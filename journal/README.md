@@ -23,6 +23,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Delayed and repeated requests](decisions/delayed-requests.md)
 - [Event loop pacing](decisions/event-loop-pacing.md)
 - [Fault injection on real processes](decisions/fault-injection.md)
+- [Which cases after lost disks are outside the fault model](decisions/fault-model.md)
 - [Who drives a commit](decisions/gateway.md)
 - [Audit, log positions, full disks and a review of the coordinator](decisions/hardening.md)
 - [One diagnosis for health, metrics, logs and the status page](decisions/health-diagnosis.md)

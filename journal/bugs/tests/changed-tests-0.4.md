@@ -47,3 +47,6 @@ Deleted test files, the bodies of their replacements, `formats.txt`, the kafkajs
 ## Planted bugs
 
 All 105 patches apply, and every `Test:` class exists. They were not compiled or run.
+
+After this review, two cases of `CompactedRecoveryTest` changed, which nobody else has checked. The setup of the partial copy now has an election, so that the follower misses an entry.
+The case with two full survivors of five became an expected failure, beside a passing test in which space returns.
