@@ -81,6 +81,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [200 brokers](experiments/large-clusters.md)
 - [Where the documents promise less than the brief](experiments/limits-of-the-brief.md)
 - [The optimization loop](experiments/optimization.md)
+- [Release 0.3.0 under the overload workloads](experiments/overload-baseline.md)
 - [Packets and hops on separate machines](experiments/packets.md)
 - [What existing log systems do about a commit's outcome](experiments/prior-art.md)
 - [Bugs found by CI and by following the manual](experiments/release-testing.md)
