@@ -141,6 +141,7 @@ final class ConnectionPool {
     /** Why this end closed the connection, or null. */
     private @Nullable String failure;
 
+    private @Nullable Address connectedAddress;
     private long waitStartNanos = NOT_WAITING;
     private long openNanos;
     private long backoffNanos;
@@ -175,12 +176,19 @@ final class ConnectionPool {
       if (address != null && connection == null && !retired) {
         failure = null;
         waitStartNanos = loop.getActiveNanos();
+        connectedAddress = address;
         connection = router.connect(nodeId, address, routingGroupId, this);
       }
     }
 
     void checkSilence(long nowNanos) {
       if (connection == null) {
+        return;
+      }
+      // A connection to a former address would hide that the advertised one is unreachable.
+      Address address = isNode && open ? owner.getAddress(nodeId) : null;
+      if (address != null && !address.equals(connectedAddress)) {
+        failConnection(connection, "its address changed from " + connectedAddress);
         return;
       }
       if (open && connection.getLastReceiveNanos() >= waitStartNanos) {
