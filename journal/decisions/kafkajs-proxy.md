@@ -71,6 +71,7 @@ without its first topic. The runs above did not reach it in 522,246 records of s
 | That id instead of the broker's own | FindCoordinator and reassignments would use ids whose meaning changes |
 | One node id per partition | It needs a connection per partition, and the bootstrap object is again shared |
 | Redirecting consumers with `preferred_read_replica` | It would save the second hop, but each redirection waits for a sleeping fetcher, 5 s by default. Clients before Fetch version 11 would still need forwarding |
+| Showing the retry a third broker, which has not answered | The failed request may have reached no broker, and the retry's Metadata request equals any other. A new proxy for every Metadata response would make calls with two requests the rule |
 | Forwarding whole requests | Long polls of several leaders must be merged and cancelled, and the checks of a connection would start anew at each leader |
 
 **Tests:** `KafkaProxyTest`, `ExternalClientsIT.kafkajsDropsNothingWhenALeaderChangesDuringItsCall`, `KafkaSecurityIT.forwardsOnlyWhatTheClientOfAProxyMayDo`.

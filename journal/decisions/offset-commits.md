@@ -31,8 +31,18 @@ time windows, and acknowledged some commits without a write. A deliberate rewind
 ## What cannot be kept
 
 A librdkafka member's abandoned commit whose close arrives over 500 ms late equals a new commit. Refusing it retriably needs the guess, and refusing it permanently
-would fail the first ordinary commit after each transaction. So it is refused only if it is below a later transaction's offset. It can undo a later plain commit, or
-a transaction with a lower offset. librdkafka's own retry of that commit, on its next connection, always could.
+would fail the first ordinary commit after each transaction. So it is refused only if it is below a later transaction's offset, or if a later transaction has lowered the stored offset.
+It can undo a later plain commit. librdkafka's own retry of that commit, on its next connection, always could.
+
+One case with a transaction remains: 40 is stored, a commit of 100 is delayed, and a transaction commits 50. The broker receives the same requests as from a member that
+commits 40, 50 in a transaction, and then 100, which must succeed. These attempts to separate the two failed on paper:
+
+| Attempt | Why it fails |
+|---|---|
+| Refuse retriably, now that floors protect against lower retries | The retry comes behind later work, where it again replaces a rewind, and it now also lowers later plain commits |
+| Wait for the member's next heartbeat on that connection | The heartbeat may have been delayed with the commit. Only a response proves anything, and responses are in order |
+| Send part of the response, and wait for TCP's acknowledgement | A proxy acknowledges for a client that has gone |
+| Refuse on a connection that the member has replaced | The client retries the same commit on the new one |
 
 ## Measurements
 

@@ -9,6 +9,6 @@ Each row is a single run on JDK 25, with the nodes and the load on one otherwise
 | stand-in, `cold-start` (40,000/s) | 16,715 | 1,508,754 committed, 391,448 failed; p50 22 s | 9,069 ms | 17,884 | passed |
 | compact, `replays` (48,000/s) | 47,498 | none failed; p50 150 ms, p99 4,428 ms over the calm and both faults | 1,856 ms | 0 | passed |
 
-- The violations of the failed check were not captured. It must be repeated to tell a missed time limit from a wrong answer. The cluster had recovered 8 s after the overload.
+- The violations of the failed check were not captured, and the cluster had recovered 8 s after the overload. A repetition, whose last 20 s shared the machine with builds, had 36,537 commits/s and 416,981 `UNKNOWN`. Its check failed with 184 `STALLED_READER`, of which the printed ones were 25 to 27 s late, and with no other violation among 3,705,811 commits.
 - The replays read 543 MB/s, and the bulk producer wrote 51 MB/s. In one sampled second each, the commit p99 was 57 ms when calm, 420 ms during the replays, and 1,147 ms during the bulk writes.
 - `overload-5x`, `large-overload-2x`, `large-overload-5x`, `many-producers`, `half-sale` and `sale` have not run at their full rates.

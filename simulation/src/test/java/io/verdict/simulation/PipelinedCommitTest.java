@@ -298,6 +298,28 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     assertThat(fetchOffset(pipeline.client)).isEqualTo(3);
   }
 
+  /** The connection stays open, as it does when the close is delayed further than the commit. */
+  @ParameterizedTest
+  @CsvSource({"MEMBER, false", "MEMBER, true", "MEMBER_OUTSIDE_TRANSACTIONS, false"})
+  void delayedCommitKeepsTheRewindOfALaterTransaction(Sender sender, boolean advancesAgain) {
+    Pipeline pipeline = new Pipeline(sender);
+    pipeline.sendCommit(5);
+    assertThat(awaitLastError()).isEqualTo(Errors.NONE);
+    pipeline.socket.delayOutput(Duration.ofSeconds(5));
+    pipeline.sendCommit(9);
+
+    pipeline.runTransaction(3);
+    if (advancesAgain) {
+      pipeline.runTransaction(6);
+    }
+
+    assertThat(awaitLastError()).isEqualTo(Errors.POLICY_VIOLATION);
+    assertThat(fetchOffset(pipeline.client)).isEqualTo(advancesAgain ? 6 : 3);
+    pipeline.sendCommit(7);
+    assertThat(awaitLastError()).isEqualTo(Errors.NONE);
+    assertThat(fetchOffset(pipeline.client)).isEqualTo(7);
+  }
+
   @Test
   void commitsSucceedOnAConnectionThatIsNeverIdle() {
     Pipeline pipeline = new Pipeline(Sender.MEMBER);

@@ -23,6 +23,9 @@ public final class GroupConflicts {
   /** A member, by its instance id if it is static and else by its member id. */
   public record MemberKey(String consumerGroupId, String name) {}
 
+  /** Stands among the barriers for a transaction's write that lowered an offset. */
+  private record Rewind(Object offsetKey) {}
+
   /** Makes the client repeat its request, which then has a later bound. */
   public static final class ConflictException extends CoordinatorLoadInProgressException {
     private static final long serialVersionUID = 1;
@@ -70,6 +73,16 @@ public final class GroupConflicts {
 
   public boolean hasLaterBarrier(Object resource, RequestOrder order) {
     return barriers.hasConflict(hashResource(resource), order);
+  }
+
+  void recordRewind(OffsetCommitKey key) {
+    recordBarriers(List.of(new Rewind(key)), RequestOrder.UNCONDITIONAL);
+  }
+
+  /** Only this coordinator's rewinds count, because a delayed request stays with its broker. */
+  public boolean hasLaterRewind(OffsetCommitKey key, RequestOrder order) {
+    return hasLaterBarrier(
+        new Rewind(key), order.withBaseVersion(Math.max(order.baseVersion(), loadNanos)));
   }
 
   public boolean precedesLoading(RequestOrder order) {

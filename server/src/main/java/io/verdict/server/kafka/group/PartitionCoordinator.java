@@ -37,6 +37,7 @@ import java.util.function.Function;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -357,12 +358,31 @@ public final class PartitionCoordinator {
                   List<?> keys = GroupConflicts.listOffsetKeys(result.records());
                   conflicts.recordChanges(keys, RequestOrder.UNCONDITIONAL);
                   conflicts.recordBarriers(keys, RequestOrder.UNCONDITIONAL);
+                  result.records().forEach(this::trackRewind);
                   return result;
                 },
                 transaction,
                 reply);
           }
         });
+  }
+
+  /** Must precede the replay of a transaction's {@code record}. */
+  private void trackRewind(CoordinatorRecord record) {
+    if (record.key() instanceof OffsetCommitKey key
+        && record.value().message() instanceof OffsetCommitValue value
+        && value.offset() < Math.max(readOffset(key), floors.getHighestOffset(key))) {
+      conflicts.recordRewind(key);
+    }
+  }
+
+  private long readOffset(OffsetCommitKey key) {
+    var topic =
+        new OffsetFetchRequestTopics()
+            .setName(key.topic())
+            .setPartitionIndexes(List.of(key.partition()));
+    var request = new OffsetFetchRequestGroup().setGroupId(key.group()).setTopics(List.of(topic));
+    return readCommittedOffsets(request).topics().get(0).partitions().get(0).committedOffset();
   }
 
   /** A deposed leader lacks its successor's offsets, so leadership is confirmed first. */

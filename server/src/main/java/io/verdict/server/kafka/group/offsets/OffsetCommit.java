@@ -148,13 +148,15 @@ final class OffsetCommit {
     return new CoordinatorResult<>(records, addErrors(commit.response(), refusedPartitions));
   }
 
-  /** Returns false if {@code record} is below the offset of a transaction that may follow it. */
+  /** Returns false if a transaction that may follow {@code record} is above it, or has rewound. */
   private boolean applyFloor(PartitionCoordinator coordinator, CoordinatorRecord record) {
     var key = (OffsetCommitKey) record.key();
     var value = (OffsetCommitValue) record.value().message();
     TransactionFloors floors = coordinator.getFloors();
-    if (coordinator.getConflicts().hasLaterBarrier(key, provenOrder)
-        && value.offset() < floors.getHighestOffset(key)) {
+    GroupConflicts conflicts = coordinator.getConflicts();
+    if (conflicts.hasLaterBarrier(key, provenOrder)
+        && (value.offset() < floors.getHighestOffset(key)
+            || conflicts.hasLaterRewind(key, provenOrder))) {
       return false;
     }
     return floors.admitCommit(key, value, data.memberId());

@@ -56,7 +56,7 @@ public final class TransactionFloors {
   }
 
   /** Returns the highest floor of any member, or of a transaction without one. */
-  long getHighestOffset(OffsetCommitKey key) {
+  public long getHighestOffset(OffsetCommitKey key) {
     return listFloors(key).mapToLong(Floor::offset).max().orElse(Long.MIN_VALUE);
   }
 
