@@ -10,6 +10,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.AuditMessage;
 import io.verdict.protocol.message.RaftMessage;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.testkit.simulator.SimulatedNetwork;
@@ -22,16 +23,22 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One controller holds a commit that the others have overwritten, and then leads after a loss. */
+@ParameterizedClass
+@ValueSource(ints = {Versions.V3, Versions.V4})
 class UnprovenTailTest {
   private static final String KEY = "cancelled";
 
-  private final Scenario scenario = Scenario.startCluster(3, 3, 1);
-  private final SimulatedCluster cluster = scenario.cluster;
-  private final OutcomeClients clients = new OutcomeClients(scenario);
+  @Parameter int maxClusterVersion;
+
+  private Scenario scenario;
+  private SimulatedCluster cluster;
+  private OutcomeClients clients;
   private int groupId;
   private SimulatedNode tailHolder;
   private List<SimulatedNode> otherControllers;
@@ -40,6 +47,11 @@ class UnprovenTailTest {
 
   @BeforeEach
   void appendCommitOnOneController() {
+    scenario =
+        Scenario.startCluster(
+            Scenario.limitClusterVersion(ClusterPlan.createDefault(3, 3, 1), maxClusterVersion));
+    cluster = scenario.cluster;
+    clients = new OutcomeClients(scenario);
     clients.createTopic();
     SimulatedProcess process = scenario.context.simulator.startProcess("producer", 1);
     var producer =
@@ -149,6 +161,7 @@ class UnprovenTailTest {
     backup.replaceDisks(nodes);
 
     assertOnlyKeptRecordIsDelivered();
+    assertThat(cluster.getMetadata().getClusterVersion()).isEqualTo(Versions.V4);
   }
 
   private void assertOnlyKeptRecordIsDelivered() {

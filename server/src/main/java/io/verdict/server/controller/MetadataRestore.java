@@ -3,6 +3,7 @@ package io.verdict.server.controller;
 import com.google.common.primitives.Longs;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.MetadataDelta.Change;
+import io.verdict.protocol.metadata.MetadataDelta.SetClusterSettings;
 import io.verdict.protocol.metadata.MetadataDelta.SetNextGroupId;
 import io.verdict.protocol.metadata.PartitionChanges;
 import io.verdict.protocol.metadata.PartitionMetadata;
@@ -16,8 +17,10 @@ import java.util.List;
  * leader epochs and group ids of the lost interval, so the first later entry skips them.
  *
  * @param lastTerm the last term in the backup's metadata log; every later leader has a higher one
+ * @param minClusterVersion the version to which that entry raises the cluster, whatever the
+ *     operator's limit is
  */
-public record MetadataRestore(long backupWallClockMillis, long lastTerm) {
+public record MetadataRestore(long backupWallClockMillis, long lastTerm, int minClusterVersion) {
   /** Exceeds the group ids that only a lost broker, or only a client, has seen. */
   public static final int SKIPPED_GROUP_ID_COUNT = 100_000;
 
@@ -29,9 +32,14 @@ public record MetadataRestore(long backupWallClockMillis, long lastTerm) {
 
   /** Returns no changes once the metadata has an entry from after the restore. */
   List<Change> planChanges(ClusterMetadata metadata, Replica replica, long wallClockMillis) {
-    return replica.getMaxEntryTerm(metadata.getVersion()) > lastTerm
-        ? List.of()
-        : planSkips(metadata, wallClockMillis);
+    if (replica.getMaxEntryTerm(metadata.getVersion()) > lastTerm) {
+      return List.of();
+    }
+    List<Change> changes = planSkips(metadata, wallClockMillis);
+    if (metadata.getClusterVersion() < minClusterVersion) {
+      changes.add(new SetClusterSettings(minClusterVersion, metadata.getTiming()));
+    }
+    return changes;
   }
 
   public List<Change> planSkips(ClusterMetadata metadata, long wallClockMillis) {

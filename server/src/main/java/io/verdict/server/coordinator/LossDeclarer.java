@@ -1,9 +1,5 @@
 package io.verdict.server.coordinator;
 
-import io.verdict.protocol.metadata.ClusterDescription;
-import io.verdict.protocol.metadata.ClusterMetadata;
-import io.verdict.protocol.net.Connection;
-import io.verdict.protocol.net.Versions;
 import io.verdict.server.coordinator.format.StateRecord;
 import io.verdict.server.coordinator.state.DataLossHistory;
 import io.verdict.server.coordinator.state.ShardState;
@@ -53,32 +49,10 @@ record LossDeclarer(LoopContext context, Replica replica, LossPolicy policy) {
     List<StateRecord> records = new ArrayList<>();
     records.add(new StateRecord.DeclareLoss(replica.getTerm(), wallClockMillis));
     records.add(withholding);
-    if (settlement != null && selectVersion() >= Versions.V4) {
+    if (settlement != null) {
       records.add(settlement);
     }
     return DataLossHistory.createLossEntry(logTimeMillis, records, context.loop().getRandom())
         .encodePayload();
-  }
-
-  /**
-   * Returns the version of the declaration. A rise of the cluster version may be among the lost
-   * entries, so only the operator's limit or a running node of an older release lowers it.
-   */
-  private int selectVersion() {
-    ClusterMetadata metadata = context.cluster().getMetadata();
-    int version = policy.maxClusterVersion();
-    for (ClusterDescription.Controller controller :
-        Objects.requireNonNull(context.cluster().getDescription()).controllers()) {
-      version = Math.min(version, getWireVersion(controller.nodeId(), replica.getGroupId()));
-    }
-
-    return Math.max(version, metadata.getClusterVersion());
-  }
-
-  private int getWireVersion(int nodeId, int groupId) {
-    Connection connection = context.cluster().getConnection(nodeId, groupId);
-    return connection != null && connection.isOpen()
-        ? connection.getPeer().wireVersion()
-        : Versions.LATEST;
   }
 }

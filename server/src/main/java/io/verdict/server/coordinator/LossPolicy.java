@@ -3,9 +3,8 @@ package io.verdict.server.coordinator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a node knows at its start that determines how its shards declare losses.
+ * What a shard needs to declare a loss.
  *
- * @param restorePoint null unless the data directory was restored from a backup
- * @param maxClusterVersion the operator's limit, which keeps a downgrade possible
+ * @param restorePoint null unless this node was restored from a backup
  */
-public record LossPolicy(@Nullable RestorePoint restorePoint, int maxClusterVersion) {}
+public record LossPolicy(@Nullable RestorePoint restorePoint) {}

@@ -1,6 +1,7 @@
 package io.verdict.server.identity;
 
 import io.verdict.protocol.codec.Codec;
+import io.verdict.protocol.net.Versions;
 import io.verdict.runtime.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -69,7 +70,7 @@ public record RecordFile<T>(String path, Codec<T> codec) {
   }
 
   public void writeRecord(Disk disk, T value) throws IOException {
-    byte[] body = codec.encode(value);
+    byte[] body = codec.encode(value, Versions.LATEST);
     ByteBuffer buffer = ByteBuffer.allocate(body.length + OVERHEAD_BYTES);
     buffer.putInt(FORMAT_VERSION).put(body).putInt(computeChecksum(buffer, buffer.position()));
     String temporaryPath = path + ".tmp";

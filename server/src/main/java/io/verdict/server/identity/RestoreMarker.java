@@ -1,6 +1,7 @@
 package io.verdict.server.identity;
 
 import io.verdict.protocol.codec.Codec;
+import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.runtime.Disk;
 import io.verdict.server.wal.OfflineLogReader;
@@ -14,9 +15,14 @@ import java.util.TreeMap;
  *
  * @param directoryId the marker is void once the node has rejoined under another id
  * @param lastTerms the term of the last entry of each shard's log, by group id
+ * @param minClusterVersion 0, or the version that the first entries after the restore need. Release
+ *     0.3 cannot decode a marker that has one, and so does not start
  */
 public record RestoreMarker(
-    long directoryId, long backupWallClockMillis, Map<Integer, Long> lastTerms) {
+    long directoryId,
+    long backupWallClockMillis,
+    Map<Integer, Long> lastTerms,
+    @TaggedField(0) int minClusterVersion) {
   public static final RecordFile<RestoreMarker> FILE =
       new RecordFile<>("restored", Codec.of(RestoreMarker.class));
 
@@ -34,6 +40,8 @@ public record RestoreMarker(
       }
     }
     long directoryId = DirectoryIdentity.FILE.readRequiredRecord(copy).directoryId();
-    FILE.writeRecord(copy, new RestoreMarker(directoryId, wallClockMillis, lastTerms));
+    FILE.writeRecord(
+        copy,
+        new RestoreMarker(directoryId, wallClockMillis, lastTerms, /* minClusterVersion= */ 0));
   }
 }

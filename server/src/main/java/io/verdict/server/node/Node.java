@@ -251,15 +251,14 @@ public final class Node {
   }
 
   private LossPolicy createLossPolicy() {
-    int maxVersion = components.controller().maxClusterVersion();
+
     RestoreMarker marker = directory.getRestoreMarker();
 
     return marker == null
-        ? new LossPolicy(null, maxVersion)
+        ? new LossPolicy(null)
         : new LossPolicy(
             new RestorePoint(
-                marker.backupWallClockMillis(), marker.lastTerms(), restoreSettlements),
-            maxVersion);
+                marker.backupWallClockMillis(), marker.lastTerms(), restoreSettlements));
   }
 
   private NodeLoop createComponents(int loopIndex, Founding founding) {
@@ -332,7 +331,9 @@ public final class Node {
     if (controller != null && marker != null) {
       controller.setRestore(
           new MetadataRestore(
-              marker.backupWallClockMillis(), marker.getLastTerm(GroupIds.METADATA)));
+              marker.backupWallClockMillis(),
+              marker.getLastTerm(GroupIds.METADATA),
+              marker.minClusterVersion()));
     }
     Broker broker = null;
     BrokerRegistration registration = null;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.runtime.Disk;
 import io.verdict.server.controller.OfflineMetadata;
@@ -148,7 +149,12 @@ public final class RestorePlan {
     }
     // With equal markers, all controllers agree on whether a declared loss is that of this restore.
     RestoreMarker.FILE.writeRecord(
-        target, new RestoreMarker(directoryId, wallClockMillis, lastTerms));
+        target,
+        new RestoreMarker(
+            directoryId,
+            wallClockMillis,
+            lastTerms,
+            findUnprovenShards().isEmpty() ? 0 : Versions.V4));
     // The runs after the backup must not pass for lost runs of the restored directory.
     target.delete(IncarnationKey.FILE.path());
     BackupRuns.FILE.writeRecord(target, new BackupRuns(List.copyOf(incarnationIds)));
@@ -160,12 +166,18 @@ public final class RestorePlan {
     return undeliveredBatches;
   }
 
-  private List<UndeliveredBatch> settleOutcomes(Disk target) throws IOException {
+  /** Returns, by group id, the shards whose last entries need a missing part as proof. */
+  private Map<Integer, ProvenPrefix> findUnprovenShards() {
     Map<Integer, ProvenPrefix> prefixes = new TreeMap<>();
     replicasByGroupId.forEach(
         (groupId, replicas) -> prefixes.put(groupId, new ProvenPrefix(replicas)));
-    ProvenPrefix metadataPrefix = requireNonNull(prefixes.remove(GroupIds.METADATA));
+    prefixes.remove(GroupIds.METADATA);
     prefixes.values().removeIf(ProvenPrefix::isComplete);
+    return prefixes;
+  }
+
+  private List<UndeliveredBatch> settleOutcomes(Disk target) throws IOException {
+    Map<Integer, ProvenPrefix> prefixes = findUnprovenShards();
     if (prefixes.isEmpty()) {
       return List.of();
     }
@@ -178,6 +190,8 @@ public final class RestorePlan {
             groupId ->
                 settlements.put(groupId, settler.createSettlement(GroupIds.getShard(groupId))));
     RestoreSettlements.FILE.writeRecord(target, new RestoreSettlements(settlements));
+    ProvenPrefix metadataPrefix =
+        new ProvenPrefix(requireNonNull(replicasByGroupId.get(GroupIds.METADATA)));
     UUID clusterId = requireNonNull(settler.nodes().get(0).identity().founding()).clusterId();
     return settler.listUndeliveredBatches(clusterId, OfflineMetadata.readMetadata(metadataPrefix));
   }

@@ -15,6 +15,7 @@ import io.verdict.protocol.net.ForwardingLoop;
 import io.verdict.protocol.net.Versions;
 import io.verdict.runtime.Worker;
 import io.verdict.server.identity.DataDirectory;
+import io.verdict.server.identity.RestoreMarker;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,23 +72,25 @@ public final class GenerationFence {
 
   /**
    * Names this node's generation, unless it has none or the initial one. Returns whether it has
-   * another.
+   * another. It closes {@code connection} if the peer's release cannot decode the entries that
+   * declare the loss.
    */
   public boolean announceGeneration(Connection connection) {
     Generation generation = directory.getGeneration();
-    if (generation == null || generation.equals(Generation.INITIAL)) {
-      return false;
-    }
-    if (connection.supportsVersion(Versions.V4)) {
-      connection.send(createNotice());
-    } else {
+    boolean isRecovered = generation != null && !generation.equals(Generation.INITIAL);
+    RestoreMarker marker = directory.getRestoreMarker();
+    boolean needsVersion4 =
+        isRecovered || (marker != null && marker.minClusterVersion() >= Versions.V4);
+    if (needsVersion4 && !connection.supportsVersion(Versions.V4)) {
       REFUSALS.logEvent(
           () ->
-              "Closing a connection: a recovered cluster needs release 0.4, which %s lacks"
+              "Closing a connection: a recovered or partly restored cluster needs release 0.4, which %s lacks"
                   .formatted(connection.getPeer().node()));
       connection.close();
+    } else if (isRecovered) {
+      connection.send(createNotice());
     }
-    return true;
+    return isRecovered;
   }
 
   private GenerationNotice createNotice() {

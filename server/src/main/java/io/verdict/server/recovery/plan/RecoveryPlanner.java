@@ -78,7 +78,9 @@ public final class RecoveryPlanner {
     if (restore != null && base.precedesRestore(restore)) {
       var metadataRestore =
           new MetadataRestore(
-              restore.backupWallClockMillis(), restore.getLastTerm(GroupIds.METADATA));
+              restore.backupWallClockMillis(),
+              restore.getLastTerm(GroupIds.METADATA),
+              restore.minClusterVersion());
       draft.addChanges(metadataRestore.planSkips(draft.getImage(), wallClockMillis));
     }
     if (base.isOutdated()) {
