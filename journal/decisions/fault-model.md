@@ -37,3 +37,20 @@ another answer, or if the data no longer exists. A case that only lacks an imple
   [Keeping its former log until it has caught up](../bugs/recovery/catch-up-recovery-serves-overwritten-values.md) would preserve it.
 - **Two old copies** were said to be undecidable. The evidence is symmetric, but nothing forces a decision: while one of two controllers is a copy and the third
   is down, no valid majority exists, so both could wait for the third. One [lost majority at a simultaneous start](../bugs/recovery/old-copy-discards-a-current-disk.md) is also unexplained.
+
+## Excluded controllers return
+
+This case was reviewed later, by the author of [its partial fix](../bugs/recovery/excluded-majority-answers-clients.md).
+
+Take two executions. In the first, all nodes stop, and a controller majority starts again while every other node stays down. In the second, an operator meanwhile
+recovers the other nodes without that majority's disks, and the recovered nodes are unreachable. The majority has the same disks and receives the same messages in both,
+if its client is new and asks with a bare key or an older handle. Promise 2 requires an answer in the first execution, so it is given in the second too.
+
+| Attempted refutation | Why it fails |
+|---|---|
+| Starting controllers wait for a broker or for every controller | That breaks promise 2 after each power failure, and excluded brokers can return too. |
+| The recovery writes to the excluded disks | It runs because they are absent. |
+| The recovered cluster takes a new cluster id | Old handles would stop working, and a new client accepts any id. |
+| A lease from an external service | That service would become part of every quorum. |
+
+A client or a handle that has seen the later generation does distinguish the executions, and both are now refused.

@@ -72,7 +72,8 @@ class ClientWitnessTest {
     startNodes();
 
     Message request =
-        new LossMessage.ConfirmRuns(List.of(new LossMessage.ObservedRun(incarnationId, 3_600_000)));
+        new LossMessage.ConfirmRuns(
+            List.of(new LossMessage.ObservedRun(incarnationId, 3_600_000)), null);
     assertThat(clients.sendRequest(broker, 0, request))
         .isInstanceOf(LossMessage.RunsConfirmed.class);
     assertThat(clients.getLoss()).isEqualTo(ClusterLoss.NONE);

@@ -282,7 +282,7 @@ class ConflictingHistoryTest {
 
     sendAsNode(clone, broker, new NodeMessage.StartupQuery());
 
-    assertThat(clients.sendRequest(broker, 0, new LossMessage.ConfirmRuns(List.of())))
+    assertThat(clients.sendRequest(broker, 0, new LossMessage.ConfirmRuns(List.of(), null)))
         .isInstanceOfSatisfying(
             LossMessage.RunsConfirmed.class,
             runs ->

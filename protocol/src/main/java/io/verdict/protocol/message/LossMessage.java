@@ -2,6 +2,7 @@ package io.verdict.protocol.message;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.transaction.LostInterval;
 import java.util.List;
 import java.util.Map;
@@ -25,15 +26,25 @@ public sealed interface LossMessage extends Message {
   /**
    * A client's first message to a node. If the node's directory has lost one of these runs, it
    * closes the connection, until every shard has declared a loss.
+   *
+   * @param generation the last one that a node confirmed to the client, or null for the initial
+   *     one. A node whose generation it replaces closes the connection
    */
   @Tag(4)
-  record ConfirmRuns(List<ObservedRun> runs) implements LossMessage {
+  record ConfirmRuns(List<ObservedRun> runs, @TaggedField(0) @Nullable Generation generation)
+      implements LossMessage {
     public static final int MAX_RUN_COUNT = 2;
   }
 
-  /** Answers {@link ConfirmRuns} with the controllers' runs, and is repeated when they change. */
+  /**
+   * Answers {@link ConfirmRuns} with the controllers' runs, and is repeated when they change.
+   *
+   * @param generation the node's, or null for the initial one
+   */
   @Tag(5)
-  record RunsConfirmed(Map<Long, Long> incarnationIdsByDirectoryId) implements LossMessage {}
+  record RunsConfirmed(
+      Map<Long, Long> incarnationIdsByDirectoryId, @TaggedField(0) @Nullable Generation generation)
+      implements LossMessage {}
 
   /** Tells a shard's leader that the sender's directory has lost a run that a client observed. */
   @Tag(6)

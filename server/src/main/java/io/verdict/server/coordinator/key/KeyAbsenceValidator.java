@@ -104,6 +104,11 @@ record KeyAbsenceValidator(ShardState state, CoordinatorConfig config) {
    * Returns whether a handle may have had another answer before a loss that {@code commit} follows.
    */
   private boolean mayHaveLostAnswer(KeyRecord commit, long handleTimeMillis) {
+    // A time beyond a gap that this log lacks is from another history, which may have closed the
+    // key.
+    if (handleTimeMillis - state.getLogTimeMillis() > MAX_KEY_AGE_MILLIS) {
+      return true;
+    }
     DataLossHistory.Loss loss = findPrecedingLoss(commit);
     // A later handle can lie in a gap: it was issued just before a later loss, or has its key's age
     // subtracted from its log time.

@@ -4,6 +4,7 @@ import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.LossMessage.ConfirmRuns;
+import io.verdict.protocol.message.LossMessage.Generation;
 import io.verdict.protocol.message.LossMessage.ObservedRun;
 import io.verdict.protocol.message.LossMessage.ReportRollback;
 import io.verdict.protocol.message.LossMessage.RollbackHandled;
@@ -22,7 +23,7 @@ import java.util.TreeMap;
 /**
  * One event loop's part in detecting a rollback of all nodes, of which only clients are witnesses.
  * It refuses such a client until every shard has declared a loss. The client's reconnections repeat
- * the reports.
+ * the reports. It also refuses a client that has seen a recovery which excluded this node.
  */
 public final class RollbackReporter {
   private static final ThrottledLog REPORTS = new ThrottledLog(RollbackReporter.class);
@@ -61,6 +62,7 @@ public final class RollbackReporter {
   private void confirmRuns(Connection connection, ConfirmRuns request) {
     if (request.runs().size() <= ConfirmRuns.MAX_RUN_COUNT
         && checkedConnections.add(connection)
+        && !isSuperseded(request)
         && request.runs().stream()
             .filter(run -> directory.hasLostRun(run.incarnationId()))
             .allMatch(this::reportLostRun)) {
@@ -68,6 +70,19 @@ public final class RollbackReporter {
     } else {
       connection.close();
     }
+  }
+
+  /** A client cannot prove its generation, so this node only refuses it, and does not halt. */
+  private boolean isSuperseded(ConfirmRuns request) {
+    Generation generation = request.generation();
+    if (generation == null || !directory.isSupersededBy(generation)) {
+      return false;
+    }
+    REPORTS.logEvent(
+        () ->
+            "Refusing a client that has seen generation %x, with which a recovery replaced this data directory. Stop this node"
+                .formatted(generation.id()));
+    return true;
   }
 
   private void recordControllerRun(Connection connection) {
@@ -85,7 +100,9 @@ public final class RollbackReporter {
     controllerRuns
         .values()
         .forEach(node -> incarnationIds.put(node.directoryId(), node.incarnationId()));
-    return new RunsConfirmed(incarnationIds);
+    Generation generation = directory.getGeneration();
+    return new RunsConfirmed(
+        incarnationIds, Generation.INITIAL.equals(generation) ? null : generation);
   }
 
   /** Reports to the shards that have not answered, and returns whether there is none. */
