@@ -112,7 +112,7 @@ class ReleasedDataIT {
       boolean followsLoss = isBackup || handles.containsKey(RECOVERED_PROPERTY);
       new ReleasedVersion2Data(cluster, handles).checkData();
       for (String phase : PHASES) {
-        checkRecords(cluster, phase);
+        checkRecords(cluster, phase, followsLoss);
         checkOutcomes(
             cluster, phase, name -> Handle.parse(handles.getProperty(phase + "." + name)));
         checkLatestTransaction(cluster, phase + "-stock", followsLoss);
@@ -129,8 +129,12 @@ class ReleasedDataIT {
     }
   }
 
-  private static void checkRecords(TestCluster cluster, String phase) {
-    assertThat(new StockClients(cluster).readToOffset(new TopicPartition(phase, 0), 6))
+  private static void checkRecords(TestCluster cluster, String phase, boolean followsLoss) {
+    StockClients clients = new StockClients(cluster);
+    TopicPartition partition = new TopicPartition(phase, 0);
+    // Only a loss adds a gap to the end offset.
+    assertThat(
+            followsLoss ? clients.readToOffset(partition, 6) : clients.readPartition(partition, 6))
         .extracting(ConsumerRecord::offset, ConsumerRecord::value)
         .containsExactly(
             tuple(0L, "committed"),

@@ -97,7 +97,9 @@ class BlockingTimeoutTest {
   }
 
   @Test
-  @ExpectedToFail("short-timeout-aborts-commit-early: a broker takes it for a retried attempt")
+  @ExpectedToFail(
+      value = "short-timeout-aborts-commit-early: a broker takes it for a retried attempt",
+      withExceptions = AssertionError.class)
   void stalledCommitWithAShortTimeoutBlocksOthersAndCommits() {
     assertThat(commitWithStalledWrite(8_000)).isInstanceOf(Committed.class);
   }

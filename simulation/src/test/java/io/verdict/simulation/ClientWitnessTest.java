@@ -91,7 +91,9 @@ class ClientWitnessTest {
   }
 
   @Test
-  @ExpectedToFail("known-plain-rollback: without a witness, a rollback is identical to a restart")
+  @ExpectedToFail(
+      value = "known-plain-rollback: without a witness, a rollback is identical to a restart",
+      withExceptions = AssertionError.class)
   void lostCommitIsNotAbortedWithoutAWitness() {
     var producer = clients.openProducer(null);
     ClusterCopy copies = ClusterCopy.copyNodes(scenario);

@@ -277,7 +277,9 @@ class CompactedRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail("catch-up-recovery-serves-overwritten-values: a chunk precedes its replacement")
+  @ExpectedToFail(
+      value = "catch-up-recovery-serves-overwritten-values: a chunk precedes its replacement",
+      withExceptions = AssertionError.class)
   void servesNoOverwrittenValueFromTheChunkOfAnEarlierPass() throws IOException {
     List<SimulatedNode> hosts = overwriteKeyWithLaggingFollower(/* isDiskFull= */ false);
     configureTopic("min.compaction.lag.ms", "0");

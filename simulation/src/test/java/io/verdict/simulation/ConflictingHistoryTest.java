@@ -194,7 +194,8 @@ class ConflictingHistoryTest {
 
   @Test
   @ExpectedToFail(
-      "isolated-late-brokers-acknowledge-writes: a restore looks like a controller outage")
+      value = "isolated-late-brokers-acknowledge-writes: a restore looks like a controller outage",
+      withExceptions = AssertionError.class)
   void isolatedBrokersThatMissedTheRestoreAcknowledgeNothing() {
     int groupId = cluster.getMetadata().getTopic("outcomes").groupIds()[0];
     SimulatedNode leader = cluster.findLeader(groupId);

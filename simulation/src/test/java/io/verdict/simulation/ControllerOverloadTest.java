@@ -48,13 +48,17 @@ class ControllerOverloadTest {
   }
 
   @Test
-  @ExpectedToFail("election-collapse: calls are admitted until a broker reports the backlog")
+  @ExpectedToFail(
+      value = "election-collapse: calls are admitted until a broker reports the backlog",
+      withExceptions = AssertionError.class)
   void commitsEveryAdmittedCallAfterASuddenLossOfMostCapacity() {
     assertAnswersDuringElections(1_400, 20, COMMITTED, OVERLOADED);
   }
 
   @Test
-  @ExpectedToFail("cold-start-into-load: producers admit more calls than slow nodes can complete")
+  @ExpectedToFail(
+      value = "cold-start-into-load: producers admit more calls than slow nodes can complete",
+      withExceptions = AssertionError.class)
   void commitsEveryAdmittedCallOfAColdStartIntoLoad() {
     Scenario scenario = startCluster(CoordinatorConfig.DEFAULT.maxPendingRequests());
     List<SimulatedProducer> producers = Stream.generate(scenario::openProducer).limit(20).toList();
@@ -169,7 +173,9 @@ class ControllerOverloadTest {
   }
 
   @Test
-  @ExpectedToFail("election-collapse: heartbeats and probes alone exceed the capacity")
+  @ExpectedToFail(
+      value = "election-collapse: heartbeats and probes alone exceed the capacity",
+      withExceptions = AssertionError.class)
   void resolvesInTimeWithLessCapacityThanAnIdleClusterUses() {
     assertResolutionAfterElections(4_000);
   }

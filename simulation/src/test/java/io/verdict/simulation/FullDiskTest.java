@@ -248,7 +248,9 @@ class FullDiskTest {
   }
 
   @Test
-  @ExpectedToFail("full-replica-blocks-drain-with-two-replicas")
+  @ExpectedToFail(
+      value = "full-replica-blocks-drain-with-two-replicas",
+      withExceptions = AssertionError.class)
   void drainWithTwoReplicasEndsWhileTheOtherReplicasDiskIsFull() {
     Scenario larger = startDrainBesideAFullReplica();
 

@@ -67,7 +67,9 @@ class KafkaRedirectionTest {
   }
 
   @Test
-  @ExpectedToFail("consumer-waits-for-paused-broker: no other broker has a request to answer")
+  @ExpectedToFail(
+      value = "consumer-waits-for-paused-broker: no other broker has a request to answer",
+      withExceptions = AssertionError.class)
   void consumerWithTheDefaultRequestTimeoutLeavesItsOnlyPausedBroker() {
     assertDeliveryAfterPause(ofSeconds(30));
   }

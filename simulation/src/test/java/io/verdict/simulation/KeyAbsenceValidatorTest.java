@@ -111,7 +111,9 @@ class KeyAbsenceValidatorTest {
   }
 
   @Test
-  @ExpectedToFail("outage-ages-keys: log time stops during an outage, and a key's age does not")
+  @ExpectedToFail(
+      value = "outage-ages-keys: log time stops during an outage, and a key's age does not",
+      withExceptions = AssertionError.class)
   void keyClosedAtTheEndOfItsRetentionStaysClosedAfterAnOutage() {
     Instant keyTime = clients.getNow().minus(RETENTION).plusSeconds(2);
     clients.waitFor(clients.admin.resolveKeyAsync("late", keyTime));
@@ -123,7 +125,9 @@ class KeyAbsenceValidatorTest {
   }
 
   @Test
-  @ExpectedToFail("outage-ages-keys: log time stops during an outage, and a key's age does not")
+  @ExpectedToFail(
+      value = "outage-ages-keys: log time stops during an outage, and a key's age does not",
+      withExceptions = AssertionError.class)
   void keyCreatedAfterARestoreCommitsAfterAnOutage() throws IOException {
     startCluster(Duration.ofDays(1), Duration.ofHours(1));
     ClusterCopy.createBackup(scenario, clients.getNow()).replaceDisks(scenario.cluster.nodes);

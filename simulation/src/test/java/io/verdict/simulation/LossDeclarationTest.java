@@ -127,7 +127,9 @@ class LossDeclarationTest {
   }
 
   @Test
-  @ExpectedToFail("idle-producer-reports-new-key-as-lost: a transactional id keeps its lost epoch")
+  @ExpectedToFail(
+      value = "idle-producer-reports-new-key-as-lost: a transactional id keeps its lost epoch",
+      withExceptions = AssertionError.class)
   void transactionalIdThatWasIdleThroughARestoreGetsAFinalOutcome() throws IOException {
     var producer = openProducerBeforeRestore("checkout");
 

@@ -417,7 +417,8 @@ class MetadataRecoveryTest {
 
   @Test
   @ExpectedToFail(
-      "recover-deletes-unknown-newer-replica: storage cannot give a log another group id")
+      value = "recover-deletes-unknown-newer-replica: storage cannot give a log another group id",
+      withExceptions = AssertionError.class)
   void servesUnknownBrokersReplicaAfterTheOutdatedSurvivorContinued() throws IOException {
     returnExcludedBroker(createTopicWithRecords("moved", 3));
     scenario.runFor(Duration.ofSeconds(30));

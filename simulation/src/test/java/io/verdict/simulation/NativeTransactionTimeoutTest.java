@@ -39,7 +39,9 @@ class NativeTransactionTimeoutTest {
   }
 
   @Test
-  @ExpectedToFail("outage-counts-towards-native-timeout: the producer's deadline is fixed")
+  @ExpectedToFail(
+      value = "outage-counts-towards-native-timeout: the producer's deadline is fixed",
+      withExceptions = AssertionError.class)
   void commitsAfterAnOutageBeyondItsTimeout() {
     Transaction transaction = clients.flushTransaction(producer);
     stopMajority(scenario.cluster.controllers, ofSeconds(90));
@@ -136,7 +138,9 @@ class NativeTransactionTimeoutTest {
   }
 
   @Test
-  @ExpectedToFail("timed-out-transaction-commits: no node knows when the transaction began")
+  @ExpectedToFail(
+      value = "timed-out-transaction-commits: no node knows when the transaction began",
+      withExceptions = AssertionError.class)
   void reportsAnUnsentTransactionAsAbortedAfterItsTimeout() {
     Transaction transaction = producer.beginTransaction();
     clients.killProcess();

@@ -168,7 +168,9 @@ class NodeIdentityTest {
   }
 
   @Test
-  @ExpectedToFail("old-copy-discards-a-current-disk: either of two nodes may be the old copy")
+  @ExpectedToFail(
+      value = "old-copy-discards-a-current-disk: either of two nodes may be the old copy",
+      withExceptions = AssertionError.class)
   void keepsItsMajorityWhenACopyReturnsToOneRestartedWitness() {
     checkReturnOfTwoCopies(
         scenario -> {

@@ -307,7 +307,9 @@ class PartitionLeadershipTest {
   }
 
   @Test
-  @ExpectedToFail("slow-successor: a fault that begins with a peer's demotion looks like overload")
+  @ExpectedToFail(
+      value = "slow-successor: a fault that begins with a peer's demotion looks like overload",
+      withExceptions = AssertionError.class)
   void demotesBrokerThatBecomesSlowAsItsSlowPeerIsDemoted() {
     assertDemotionAfterSlowPeer(Duration.ZERO);
   }

@@ -53,7 +53,9 @@ class ProducerLivenessTest {
   }
 
   @Test
-  @ExpectedToFail("rejoining-majority-aborts-live-transactions")
+  @ExpectedToFail(
+      value = "rejoining-majority-aborts-live-transactions",
+      withExceptions = AssertionError.class)
   void commitsIfThePingsConnectionRecoversAfterThoseOfTheReplicas() {
     Transaction transaction = clients.flushTransaction(producer);
     scenario.cluster.brokers.forEach(broker -> scenario.network.isolateHost(broker.getHost()));
@@ -74,7 +76,9 @@ class ProducerLivenessTest {
   }
 
   @Test
-  @ExpectedToFail("The first change of gateway sends the record again")
+  @ExpectedToFail(
+      value = "The first change of gateway sends the record again",
+      withExceptions = AssertionError.class)
   void commitsARecordWhoseTransferTakesMostOfTheCommitTimeout() {
     assertCommitsOnASharedUplink(ofSeconds(5));
   }
@@ -114,7 +118,9 @@ class ProducerLivenessTest {
   }
 
   @Test
-  @ExpectedToFail("saturated-event-loop-aborts-live-transactions")
+  @ExpectedToFail(
+      value = "saturated-event-loop-aborts-live-transactions",
+      withExceptions = AssertionError.class)
   void commitsABurstWhoseResponsesOccupyTheProducersEventLoopForThreeSeconds() {
     assertThat(
             commitBurst(ofSeconds(3)).stream()

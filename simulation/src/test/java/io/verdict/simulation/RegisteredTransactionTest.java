@@ -262,7 +262,9 @@ class RegisteredTransactionTest {
   }
 
   @Test
-  @ExpectedToFail("flink-taskmanager-exits-on-refusal: no request identifies Flink's writer")
+  @ExpectedToFail(
+      value = "flink-taskmanager-exits-on-refusal: no request identifies Flink's writer",
+      withExceptions = AssertionError.class)
   void flinkWriterRetriesWithoutAQuorum() {
     client = new BlockingKafkaClient(scenario, /* isJava= */ true, "producer-sink-0-1");
 

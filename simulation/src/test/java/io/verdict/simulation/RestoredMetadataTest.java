@@ -46,7 +46,9 @@ class RestoredMetadataTest {
   }
 
   @Test
-  @ExpectedToFail("second-restore-lowers-leader-epochs: both backups are ahead of the clock")
+  @ExpectedToFail(
+      value = "second-restore-lowers-leader-epochs: both backups are ahead of the clock",
+      withExceptions = AssertionError.class)
   void secondRestoreRaisesEpochsIfBothBackupsCloselyFollowARestore() throws IOException {
     ClusterCopy.createBackup(scenario, new OutcomeClients(scenario).getNow())
         .replaceDisks(scenario.cluster.nodes);
@@ -98,7 +100,9 @@ class RestoredMetadataTest {
 
   /** Kafka Streams moves a task only if this lag is within {@code acceptable.recovery.lag}. */
   @Test
-  @ExpectedToFail("restored-changelog-blocks-streams-scale-out: the end offset follows the gap")
+  @ExpectedToFail(
+      value = "restored-changelog-blocks-streams-scale-out: the end offset follows the gap",
+      withExceptions = AssertionError.class)
   void readerOfAnIdleRestoredPartitionHasAnAcceptableLag() throws IOException {
     OutcomeClients clients = new OutcomeClients(scenario);
     int groupId = getMetadata().getNextGroupId();
@@ -172,7 +176,9 @@ class RestoredMetadataTest {
   }
 
   @Test
-  @ExpectedToFail("repeated-growth-reuses-offsets: nothing that survives names a lost topic")
+  @ExpectedToFail(
+      value = "repeated-growth-reuses-offsets: nothing that survives names a lost topic",
+      withExceptions = AssertionError.class)
   void recreatedTopicReusesNoOffsetOfALostRecord() throws IOException {
     OutcomeClients clients = new OutcomeClients(scenario);
     ClusterCopy backup = ClusterCopy.createBackup(scenario, clients.getNow());

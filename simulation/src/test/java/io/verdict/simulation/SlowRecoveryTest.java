@@ -12,6 +12,7 @@ import io.verdict.testkit.history.Event.Api;
 import io.verdict.testkit.history.Event.Intent;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -39,7 +40,9 @@ class SlowRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail("late-resolution-after-restart: a node listens before it starts its components")
+  @ExpectedToFail(
+      value = "late-resolution-after-restart: a node listens before it starts its components",
+      withExceptions = AssertionError.class)
   void resolvesInTimeAfterALongStartup() {
     assertThat(measureResolutionAfterRestart(ofSeconds(11))).isLessThan(RESOLUTION_LIMIT);
   }
@@ -50,7 +53,9 @@ class SlowRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail("lagging-controller-delays-resolution: a voter stores its backlog first")
+  @ExpectedToFail(
+      value = "lagging-controller-delays-resolution: a voter stores its backlog first",
+      withExceptions = {AssertionError.class, CompletionException.class})
   void resolvesInTimeWithALargeControllerBacklog() {
     assertThat(measureResolutionWithBacklog(ofSeconds(60))).isLessThan(RESOLUTION_LIMIT);
   }
@@ -61,7 +66,9 @@ class SlowRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail("rebuild-stalls-partitions: a new leader needs the lagging voter")
+  @ExpectedToFail(
+      value = "rebuild-stalls-partitions: a new leader needs the lagging voter",
+      withExceptions = AssertionError.class)
   void unblocksReadersInTimeDuringARebuildWithALargeBacklog() {
     assertThat(measureBlockingDuringRebuild(ofSeconds(60))).isLessThan(BLOCKING_LIMIT);
   }

@@ -19,7 +19,9 @@ class StarvedProducerTest {
   }
 
   @Test
-  @ExpectedToFail("late-answers-without-cpu: the timeout leaves a margin of 1 s")
+  @ExpectedToFail(
+      value = "late-answers-without-cpu: the timeout leaves a margin of 1 s",
+      withExceptions = AssertionError.class)
   void answersInTimeAfterALongStarvation() {
     assertThat(runCommitForTenSeconds(ofMillis(1_500))).isCompleted();
   }

@@ -3,6 +3,7 @@ package io.verdict.simulation;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.verdict.protocol.metadata.AdminOperation;
 import java.time.Duration;
 import java.util.List;
@@ -177,6 +178,39 @@ class StockTransactionTimeoutTest {
     }
 
     assertThat(commitTransaction()).isEqualTo(Errors.TRANSACTION_ABORTABLE);
+  }
+
+  /** The shard enforces the timeout too, so only the deadline shows a wrong extension. */
+  @Test
+  void shortPausesKeepThePartitionsDeadline() {
+    SimulatedNode leader = findLeader();
+    long deadlineNanos = getDeadlineNanos(leader);
+
+    for (int round = 0; round < 50; round++) {
+      scenario.cluster.brokers.forEach(
+          broker -> broker.getProcess().pauseFor(Duration.ofMillis(100)));
+      scenario.runFor(Duration.ofMillis(200));
+    }
+
+    assertThat(getDeadlineNanos(leader)).isEqualTo(deadlineNanos);
+  }
+
+  @Test
+  void longPauseExtendsThePartitionsDeadline() {
+    SimulatedNode leader = findLeader();
+    long deadlineNanos = getDeadlineNanos(leader);
+
+    scenario.cluster.brokers.forEach(broker -> broker.getProcess().pauseFor(ofSeconds(20)));
+    scenario.runFor(ofSeconds(21));
+
+    assertThat(Duration.ofNanos(getDeadlineNanos(leader) - deadlineNanos))
+        .isBetween(ofSeconds(19), ofSeconds(22));
+  }
+
+  private long getDeadlineNanos(SimulatedNode broker) {
+    return Iterables.getOnlyElement(
+            broker.findPartition(getGroupId()).getState().getUndecidedTransactions())
+        .deadlineNanos;
   }
 
   /** Stops all of {@code nodes} but the first, and restarts them after the outage. */

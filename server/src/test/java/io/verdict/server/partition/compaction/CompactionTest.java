@@ -392,7 +392,9 @@ class CompactionTest {
   }
 
   @Test
-  @ExpectedToFail("full-follower-keeps-records-before-expired-chunk: a later chunk retains them")
+  @ExpectedToFail(
+      value = "full-follower-keeps-records-before-expired-chunk: a later chunk retains them",
+      withExceptions = AssertionError.class)
   void fullFollowerFreesDeletedWritesWithinTheCompactionLag() {
     deleteOverwriteBeforeItsKeysChunk("x".repeat(200_000));
     assertThat(topic.getLogBytes(2)).isLessThan(200_000);

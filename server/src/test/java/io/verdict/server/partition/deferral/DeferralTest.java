@@ -425,13 +425,17 @@ class DeferralTest {
   }
 
   @Test
-  @ExpectedToFail("deferred-copies-exhaust-catch-up-reserve: only the leader's space limits copies")
+  @ExpectedToFail(
+      value = "deferred-copies-exhaust-catch-up-reserve: only the leader's space limits copies",
+      withExceptions = AssertionError.class)
   void copiesLeaveAFollowerWithFarLessSpaceAbleToServeAFailover() {
     checkFailoverAfterCopies(/* followerUsableBytes= */ 10 << 20);
   }
 
   @Test
-  @ExpectedToFail("deferred-copies-exhaust-disk-reserve: committed records wait for disk space")
+  @ExpectedToFail(
+      value = "deferred-copies-exhaust-disk-reserve: committed records wait for disk space",
+      withExceptions = AssertionError.class)
   void committedRecordsAreDeliveredWithoutSpaceForTheirCopies() {
     commitDeferredTransactionsOnFullDisks(40 << 20);
     fixture.runForMillis(75_000);
