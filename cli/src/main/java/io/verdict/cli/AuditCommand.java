@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
       "0:every replica agrees with the state log",
       "1:a disagreement, or an error",
       "2:invalid arguments",
-      "4:none was found, but a replica could not be read, a partition was recovered or has no leader, or a topic may not be described"
+      "4:none was found, but the state log has lost an outcome, a replica could not be read, a partition was recovered or has no leader, or a topic may not be described"
     })
 final class AuditCommand implements Callable<Integer> {
   private static final int MAX_THREAD_COUNT = 64;

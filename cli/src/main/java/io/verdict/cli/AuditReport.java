@@ -2,10 +2,13 @@ package io.verdict.cli;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.AuditMessage.State;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The counts of an audit, and its first {@link #MAX_LISTED_COUNT} findings. Thread-safe. */
@@ -16,10 +19,13 @@ final class AuditReport {
   private long replicaCount;
   private long markerCount;
   private long disagreementCount;
+  private long lostOutcomeCount;
   private long unreadReplicaCount;
   private long unverifiedPartitionCount;
   private int hiddenPartitionCount;
   private final List<Disagreement> disagreements = new ArrayList<>();
+  private final List<LostOutcome> lostOutcomes = new ArrayList<>();
+  private final transient Map<String, State> lostMarkersByHandle = new HashMap<>();
   private final List<UnreadReplica> unreadReplicas = new ArrayList<>();
 
   private final List<UnverifiedPartition> unverifiedPartitions = new ArrayList<>();
@@ -42,9 +48,14 @@ final class AuditReport {
    *
    * @param logIndex the marker's index in the replica's log or, without a marker, the first write's
    * @param marker OPEN if there is none
+   * @param decision a {@link State}, or OUTCOME_LOST if the marker is missing or contradicts
+   *     another
    */
   record Disagreement(
-      Replica replica, long logIndex, String handle, State marker, State decision) {}
+      Replica replica, long logIndex, String handle, State marker, String decision) {}
+
+  /** The first marker found of a transaction whose outcome the state log has lost. */
+  record LostOutcome(Replica replica, long logIndex, String handle, State marker) {}
 
   record UnreadReplica(Replica replica, String error) {}
 
@@ -59,6 +70,24 @@ final class AuditReport {
   synchronized void addDisagreement(Disagreement disagreement) {
     if (disagreementCount++ < MAX_LISTED_COUNT) {
       disagreements.add(disagreement);
+    }
+  }
+
+  /** Without a decision, the markers of a transaction can still be compared with each other. */
+  synchronized void addLostOutcome(LostOutcome lost) {
+    boolean hasMarker = lost.marker() != State.OPEN;
+    if (hasMarker && lostMarkersByHandle.putIfAbsent(lost.handle(), lost.marker()) == null) {
+      if (lostOutcomeCount++ < MAX_LISTED_COUNT) {
+        lostOutcomes.add(lost);
+      }
+    } else if (lostMarkersByHandle.get(lost.handle()) != lost.marker()) {
+      addDisagreement(
+          new Disagreement(
+              lost.replica(),
+              lost.logIndex(),
+              lost.handle(),
+              lost.marker(),
+              ErrorCode.OUTCOME_LOST.name()));
     }
   }
 
@@ -94,7 +123,10 @@ final class AuditReport {
     if (disagreementCount > 0) {
       return ExitCode.ERROR;
     }
-    return unreadReplicaCount > 0 || unverifiedPartitionCount > 0 || hiddenPartitionCount > 0
+    return lostOutcomeCount > 0
+            || unreadReplicaCount > 0
+            || unverifiedPartitionCount > 0
+            || hiddenPartitionCount > 0
         ? ExitCode.UNKNOWN
         : ExitCode.SUCCESS;
   }
@@ -110,6 +142,16 @@ final class AuditReport {
                   found.handle(),
                   found.marker(),
                   found.decision()));
+    }
+    for (LostOutcome lost : lostOutcomes) {
+      text.append(
+          "%s, log index %d: %s is %s there, and the state log has lost its outcome\n"
+              .formatted(lost.replica(), lost.logIndex(), lost.handle(), lost.marker()));
+    }
+    if (lostOutcomeCount > 0) {
+      text.append(
+          "Transactions whose outcome a restore or a recovery lost: %d. Consumers follow their markers.\n"
+              .formatted(lostOutcomeCount));
     }
     for (UnreadReplica unread : unreadReplicas) {
       text.append("%s was not read: %s\n".formatted(unread.replica(), unread.error()));

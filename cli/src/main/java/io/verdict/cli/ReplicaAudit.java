@@ -7,6 +7,7 @@ import io.verdict.client.ToolRequests;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictException;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.AuditMessage.DecisionStates;
 import io.verdict.protocol.message.AuditMessage.MarkerPage;
 import io.verdict.protocol.message.AuditMessage.PartitionEvent;
 import io.verdict.protocol.message.AuditMessage.ReadDecisions;
@@ -19,6 +20,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -38,8 +40,8 @@ final class ReplicaAudit {
   private final Map<TransactionId, PartitionEvent> unmarkedWrites = new LinkedHashMap<>();
   private long nextIndex;
 
-  /** An event, and the state of its transaction in the state log. */
-  private record Comparison(PartitionEvent event, State decision) {}
+  /** An event, and the state of its transaction in the state log, which may have lost it. */
+  private record Comparison(PartitionEvent event, State decision, boolean isOutcomeLost) {}
 
   /** A failure of this replica only. After any other failure the audit cannot continue. */
   private static final class UnreadableReplicaException extends Exception {
@@ -98,7 +100,7 @@ final class ReplicaAudit {
       }
     }
     // A decision is committed before its marker is appended, so any difference is final.
-    findDifferences(markers).forEach(this::reportDisagreement);
+    findDifferences(markers).forEach(this::reportDifference);
     report.countMarkers(markers.size());
     return page;
   }
@@ -130,7 +132,7 @@ final class ReplicaAudit {
       }
       if (!decided.isEmpty() && nextIndex > page.appliedIndex()) {
         if (System.nanoTime() - deadlineNanos >= 0) {
-          decided.forEach(this::reportDisagreement);
+          decided.forEach(this::reportDifference);
           return true;
         }
         Thread.sleep(POLL_INTERVAL.toMillis());
@@ -139,7 +141,7 @@ final class ReplicaAudit {
     return true;
   }
 
-  /** Returns the events whose state differs from their transaction's state in the state log. */
+  /** Returns the events that the state log contradicts, or whose outcome it has lost. */
   private List<Comparison> findDifferences(Collection<PartitionEvent> events) {
     List<Comparison> differences = new ArrayList<>();
     Map<Integer, List<PartitionEvent>> eventsByShard =
@@ -148,10 +150,13 @@ final class ReplicaAudit {
       for (List<PartitionEvent> batch :
           Lists.partition(shard.getValue(), ReadDecisions.MAX_TRANSACTION_COUNT)) {
         List<TransactionId> ids = batch.stream().map(PartitionEvent::transactionId).toList();
-        List<State> decisions = new ToolRequests(admin).readDecisions(shard.getKey(), ids);
+        DecisionStates response = new ToolRequests(admin).readDecisions(shard.getKey(), ids);
+        Set<Integer> lostIndexes = Set.copyOf(response.lostIndexes());
         for (int index = 0; index < batch.size(); index++) {
-          if (batch.get(index).state() != decisions.get(index)) {
-            differences.add(new Comparison(batch.get(index), decisions.get(index)));
+          State decision = response.states().get(index);
+          if (batch.get(index).state() != decision || lostIndexes.contains(index)) {
+            differences.add(
+                new Comparison(batch.get(index), decision, lostIndexes.contains(index)));
           }
         }
       }
@@ -159,11 +164,16 @@ final class ReplicaAudit {
     return differences;
   }
 
-  private void reportDisagreement(Comparison comparison) {
+  private void reportDifference(Comparison comparison) {
     PartitionEvent event = comparison.event();
     String handle = new TransactionHandle(clusterId, event.transactionId()).toString();
-    report.addDisagreement(
-        new AuditReport.Disagreement(
-            replica, event.logIndex(), handle, event.state(), comparison.decision()));
+    if (comparison.isOutcomeLost()) {
+      report.addLostOutcome(
+          new AuditReport.LostOutcome(replica, event.logIndex(), handle, event.state()));
+    } else {
+      report.addDisagreement(
+          new AuditReport.Disagreement(
+              replica, event.logIndex(), handle, event.state(), comparison.decision().name()));
+    }
   }
 }

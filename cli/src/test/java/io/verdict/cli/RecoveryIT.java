@@ -120,6 +120,54 @@ class RecoveryIT {
     }
   }
 
+  @Test
+  void auditListsDeliveredCommitsThatTheStateLogLost() throws Exception {
+    try (TestCluster cluster = TestCluster.startCluster(3, 1)) {
+      cluster.runClientCommand(
+          "topic", "create", "orders", "--partitions=1", "--replication-factor=1");
+      List<Handle> lostHandles = new ArrayList<>();
+      try (var producer =
+          VerdictProducer.open(
+              cluster.createClientProperties(), new StringSerializer(), new StringSerializer())) {
+        commitRecord(producer);
+        waitUntilHealthy(cluster);
+        cluster.processes().getNode(3).killProcess();
+        for (int count = 0; count < 5; count++) {
+          lostHandles.add(commitRecord(producer));
+        }
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> readRecords(cluster).lines().count() == 6);
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> cluster.runClientCommand("audit").output().contains("Compared 6 markers"));
+        cluster.processes().killCluster();
+      }
+      deleteDisks(cluster, List.of(1, 2));
+      assertThat(
+              recoverLocally(cluster, List.of(3, 4), "--exclude-node", "1,2", "--accept-data-loss")
+                  .exitCode())
+          .isZero();
+      cluster.processes().startCluster();
+      waitUntilHealthy(cluster);
+
+      CommandResult audit = cluster.runClientCommand("audit");
+      for (Handle handle : lostHandles) {
+        assertThat(audit.output())
+            .contains(handle + " is COMMITTED there, and the state log has lost its outcome");
+      }
+      assertThat(audit.output()).doesNotContain("ABORTED").contains("Disagreements: 0");
+      assertThat(audit.exitCode()).isEqualTo(ExitCode.UNKNOWN);
+    }
+  }
+
+  private static Handle commitRecord(VerdictProducer<String, String> producer) {
+    Transaction transaction = producer.beginTransaction();
+    producer.sendRecord(transaction, new ProducerRecord<>("orders", "order"));
+    producer.commitTransaction(transaction);
+    return transaction.getHandle();
+  }
+
   private static void inspectNodes(TestCluster cluster, Path directory, Path planDirectory)
       throws IOException {
     Files.createDirectories(planDirectory);

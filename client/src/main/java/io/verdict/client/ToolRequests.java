@@ -79,7 +79,7 @@ public record ToolRequests(VerdictAdmin admin) {
    * One step of {@code verdict audit}: returns the states of up to 1,024 transactions of {@code
    * shard}, in the order of {@code ids}. It needs READ on the cluster.
    */
-  public List<AuditMessage.State> readDecisions(int shard, List<TransactionId> ids) {
+  public AuditMessage.DecisionStates readDecisions(int shard, List<TransactionId> ids) {
     List<TransactionId> copy = List.copyOf(ids);
     return admin.awaitCall(
         () -> admin.startCall((calls, call) -> calls.readDecisions(call, shard, copy)));

@@ -52,8 +52,18 @@ public sealed interface AuditMessage extends Message {
     public static final int MAX_TRANSACTION_COUNT = 1_024;
   }
 
-  /** Answers {@link ReadDecisions} linearizably, with one state per transaction. */
+  /**
+   * Answers {@link ReadDecisions} linearizably, with one state per transaction.
+   *
+   * @param states what the shard tells partitions
+   * @param lostIndexes the indexes of the transactions whose handles get OUTCOME_LOST. Their states
+   *     are presumptions that followed a restore or a recovery.
+   */
   @Tag(4)
-  record DecisionStates(long requestId, ErrorCode error, List<State> states)
+  record DecisionStates(
+      long requestId,
+      ErrorCode error,
+      List<State> states,
+      @TaggedField(0) List<Integer> lostIndexes)
       implements AuditMessage {}
 }

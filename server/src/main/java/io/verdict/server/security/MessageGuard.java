@@ -235,7 +235,7 @@ public final class MessageGuard {
     addRule(
         ReadDecisions.class,
         (principal, read) -> authorizeOnCluster(principal, READ),
-        (read, error) -> new DecisionStates(read.requestId(), error, List.of()));
+        (read, error) -> new DecisionStates(read.requestId(), error, List.of(), List.of()));
   }
 
   private void addAdministrationRules() {

@@ -210,14 +210,14 @@ public final class AdminCalls {
   }
 
   public void readDecisions(
-      Call<List<AuditMessage.State>> call, int shard, List<TransactionId> ids) {
+      Call<AuditMessage.DecisionStates> call, int shard, List<TransactionId> ids) {
     long requestId = session.createRequestId();
     call.sendRequest(
         requestId,
         GroupIds.getShardGroupId(shard),
         NodeIdentity.NO_NODE,
         new AuditMessage.ReadDecisions(requestId, shard, ids),
-        response -> call.complete(((AuditMessage.DecisionStates) response).states()));
+        response -> call.complete((AuditMessage.DecisionStates) response));
   }
 
   private void askNode(

@@ -25,6 +25,9 @@ public final class DecisionReader {
   private final LeaderLog log;
   private int pendingCount;
 
+  /** What the log holds about a transaction; {@code decision} is null if it holds none. */
+  private record LoggedDecision(boolean isEpochKnown, @Nullable Decision decision) {}
+
   public DecisionReader(ShardState state, ShardStore store, LeaderLog log) {
     this.state = state;
     this.store = store;
@@ -49,51 +52,71 @@ public final class DecisionReader {
   }
 
   private void reportStates(Connection connection, ReadDecisions request) {
-    List<ShardStore.Query<State>> queries =
+    List<ShardStore.Query<LoggedDecision>> queries =
         request.transactionIds().stream().map(this::createQuery).toList();
     store.runQuery(
         schema -> {
-          List<State> states = new ArrayList<>(queries.size());
-          for (ShardStore.Query<State> query : queries) {
-            states.add(query.readValue(schema));
+          List<LoggedDecision> decisions = new ArrayList<>(queries.size());
+          for (ShardStore.Query<LoggedDecision> query : queries) {
+            decisions.add(query.readValue(schema));
           }
-          return new DecisionStates(request.requestId(), ErrorCode.NONE, states);
+          return decisions;
         },
-        response -> {
+        decisions -> {
           pendingCount--;
-          connection.send(response);
+          connection.send(createResponse(request, decisions));
         });
   }
 
   /** Reads the heap now, and leaves the rest to the store's worker. */
-  private ShardStore.Query<State> createQuery(TransactionId id) {
-    Decision settled = state.getSettledOutcomes().findDecision(id);
-    if (settled != null) {
-      return schema -> toState(settled);
-    }
+  private ShardStore.Query<LoggedDecision> createQuery(TransactionId id) {
     ProducerEpoch epoch = state.getOpenEpoch(id.producerId(), id.epoch());
     if (epoch == null) {
-      return schema ->
-          schema
-              .getClosedEpochDecision(id)
-              .map(DecisionReader::toState)
-              .orElse(State.UNKNOWN_PRODUCER);
+      return schema -> {
+        Decision decision = schema.getClosedEpochDecision(id).orElse(null);
+        return new LoggedDecision(decision != null, decision);
+      };
     }
     if (epoch.isStored(id.sequence())) {
-      return schema -> toState(schema.getStoredDecision(id));
+      return schema -> new LoggedDecision(true, schema.getStoredDecision(id));
     }
-    State heapState = toState(epoch.getHeapDecision(id.sequence()));
-    return schema -> heapState;
+    LoggedDecision heapDecision = new LoggedDecision(true, epoch.getHeapDecision(id.sequence()));
+    return schema -> heapDecision;
   }
 
-  private static State toState(@Nullable Decision decision) {
-    if (decision == null) {
-      return State.OPEN;
+  private DecisionStates createResponse(ReadDecisions request, List<LoggedDecision> decisions) {
+    List<State> states = new ArrayList<>(decisions.size());
+    List<Integer> lostIndexes = new ArrayList<>();
+    for (int index = 0; index < decisions.size(); index++) {
+      TransactionId id = request.transactionIds().get(index);
+      LoggedDecision logged = decisions.get(index);
+      Decision settled = state.getSettledOutcomes().findDecision(id);
+      states.add(settled != null ? toState(settled) : toState(logged));
+      if (isOutcomeLost(id, logged)) {
+        lostIndexes.add(index);
+      }
     }
+    return new DecisionStates(request.requestId(), ErrorCode.NONE, states, lostIndexes);
+  }
+
+  private boolean isOutcomeLost(TransactionId id, LoggedDecision logged) {
+    return logged.isEpochKnown()
+        ? logged.decision() != null && state.isOutcomeLost(id, logged.decision())
+        : state.getLossHistory().getLastLoss() != null;
+  }
+
+  private static State toState(LoggedDecision logged) {
+    if (!logged.isEpochKnown()) {
+      return State.UNKNOWN_PRODUCER;
+    }
+    return logged.decision() == null ? State.OPEN : toState(logged.decision());
+  }
+
+  private static State toState(Decision decision) {
     return decision.isCommitted() ? State.COMMITTED : State.ABORTED;
   }
 
   public static DecisionStates createRefusal(ReadDecisions request, ErrorCode error) {
-    return new DecisionStates(request.requestId(), error, List.of());
+    return new DecisionStates(request.requestId(), error, List.of(), List.of());
   }
 }

@@ -1,0 +1,37 @@
+package io.verdict.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.protocol.message.AuditMessage.State;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class AuditReportTest {
+  private final AuditReport report = new AuditReport();
+
+  @Test
+  void countsALostOutcomeOnceForAllReplicas() {
+    addLostOutcome(4, State.COMMITTED);
+    addLostOutcome(5, State.COMMITTED);
+
+    assertThat(report.formatText()).contains("a recovery lost: 1.", "Disagreements: 0");
+    assertThat(report.getExitCode()).isEqualTo(ExitCode.UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ABORTED", "OPEN"})
+  void reportsADifferentOrMissingMarkerOfALostOutcome(State marker) {
+    addLostOutcome(4, State.COMMITTED);
+    addLostOutcome(5, marker);
+
+    assertThat(report.formatText()).contains("is " + marker + " there, but OUTCOME_LOST");
+    assertThat(report.getExitCode()).isEqualTo(ExitCode.ERROR);
+  }
+
+  private void addLostOutcome(int nodeId, State marker) {
+    report.addLostOutcome(
+        new AuditReport.LostOutcome(
+            new AuditReport.Replica("orders", 0, 100, nodeId), 7, "handle", marker));
+  }
+}
