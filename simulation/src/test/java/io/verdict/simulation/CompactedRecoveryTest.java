@@ -277,15 +277,42 @@ class CompactedRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "catch-up-recovery-serves-overwritten-values: a chunk precedes its replacement",
-      withExceptions = AssertionError.class)
   void servesNoOverwrittenValueFromTheChunkOfAnEarlierPass() throws IOException {
     List<SimulatedNode> hosts = overwriteKeyWithLaggingFollower(/* isDiskFull= */ false);
     configureTopic("min.compaction.lag.ms", "0");
     scenario.runFor(Duration.ofSeconds(20));
 
     assertRecoveryAfterFirstChunkServesNoOverwrittenValue(hosts);
+  }
+
+  @Test
+  void servesNoChunkOfAnEarlierPassDirectlyAfterTheRecovery() throws IOException {
+    List<SimulatedNode> hosts = copyChunkOfAnEarlierPass(/* erasesFollower= */ false);
+
+    runRecoveryWithout(hosts.subList(0, 2));
+
+    assertThat(clients.readBatches(groupId, 0).batches()).isEmpty();
+  }
+
+  @Test
+  void keepsTheChunkOfAnEarlierPassIfTheSurvivorDiscardedNoLaterRecord() throws IOException {
+    List<SimulatedNode> hosts = copyChunkOfAnEarlierPass(/* erasesFollower= */ true);
+
+    recoverWithout(hosts.subList(0, 2));
+
+    assertThat(readKeys()).contains("overwritten");
+  }
+
+  private List<SimulatedNode> copyChunkOfAnEarlierPass(boolean erasesFollower) {
+    List<SimulatedNode> hosts = overwriteKeyWithLaggingFollower(/* isDiskFull= */ false);
+    configureTopic("min.compaction.lag.ms", "0");
+    scenario.runFor(Duration.ofSeconds(20));
+    if (erasesFollower) {
+      hosts.get(2).eraseDisk();
+    }
+    dropAppendsAfterFirstChunk(hosts.get(2));
+    resumeFollower(hosts.get(2));
+    return hosts;
   }
 
   private void assertRecoveryDuringCatchUpServesNoOverwrittenValue(boolean isDiskFull)

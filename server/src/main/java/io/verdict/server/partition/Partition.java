@@ -9,6 +9,7 @@ import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.compaction.CompactedLog;
@@ -135,10 +136,21 @@ public final class Partition {
     return sourceOffsets.startOffset();
   }
 
+  /**
+   * Returns the end of the records that were discarded for a snapshot, as long as no chunks have
+   * replaced them, and otherwise 0. Only a recovery leaves a leader without those chunks.
+   */
+  public long getDiscardedEndOffset() {
+    long endOffset = sourceOffsets.discardedEndOffset();
+    return state.compactedLog.getEndOffset() < endOffset ? endOffset : 0;
+  }
+
   /** The checkpoint that deletes the segments below {@code startOffset} also stores that offset. */
   public void recordLeaderStartOffset(long startOffset) {
     if (startOffset != sourceOffsets.startOffset()) {
-      sourceOffsets = new SourceOffsets(startOffset, sourceOffsets.compactedEndOffset());
+      sourceOffsets =
+          new SourceOffsets(
+              startOffset, sourceOffsets.compactedEndOffset(), sourceOffsets.discardedEndOffset());
       replica.invalidateSnapshot();
     }
   }
@@ -500,7 +512,29 @@ public final class Partition {
       // A leader's log has every deletion, and a recovery may have undone a reported one.
       long startOffset =
           Math.max(log.getStartOffset(), replica.isLeader() ? 0 : getSourceStartOffset());
-      return attachSourceOffsets(snapshot, new SourceOffsets(startOffset, compactedEndOffset));
+      return attachSourceOffsets(
+          snapshot, new SourceOffsets(startOffset, compactedEndOffset, getDiscardedEndOffset()));
+    }
+
+    @Override
+    public byte[] importSnapshot(byte[] snapshot) {
+      SourceOffsets offsets = PartitionSnapshot.splitSnapshot(snapshot).sourceOffsets();
+      if (offsets.compactedEndOffset() == 0 || !context.supportsVersion(Versions.V4)) {
+        return snapshot;
+      }
+      long storedEndOffset = Math.max(state.getNextOffset(), offsets.discardedEndOffset());
+      for (long index = replica.getAppliedIndex() + 1; index <= replica.getLastIndex(); index++) {
+        WriteEntry write =
+            WriteEntry.findWrite(
+                Objects.requireNonNull(replica.getLogReader().getCachedEntry(index)));
+        storedEndOffset = Math.max(storedEndOffset, write == null ? 0 : write.getEndOffset());
+      }
+      // Later offsets belong to entries that were never committed.
+      long discardedEndOffset = Math.min(storedEndOffset, offsets.compactedEndOffset());
+      return attachSourceOffsets(
+          snapshot,
+          new SourceOffsets(
+              offsets.startOffset(), offsets.compactedEndOffset(), discardedEndOffset));
     }
 
     @Override

@@ -19,6 +19,11 @@ public interface StateMachine {
     return state;
   }
 
+  /** Returns the form in which this replica stores an exported snapshot, which replaces its log. */
+  default byte[] importSnapshot(byte[] state) {
+    return state;
+  }
+
   /** Replaces the state; called first, and on catch-up. An empty array is the initial state. */
   void restoreSnapshot(long index, byte[] state);
 

@@ -1,6 +1,7 @@
 package io.verdict.server.partition.compaction;
 
 import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.codec.TaggedField;
 import io.verdict.server.partition.log.ControlEntry;
 import io.verdict.server.partition.log.OffsetGaps;
 import java.util.Collection;
@@ -34,6 +35,8 @@ public final class CompactedLog {
    *
    * @param appendMillis a log time at which all its records had been written
    * @param tombstoneMillis the log time at which its oldest tombstone was first compacted
+   * @param indexedEndOffset no record below it overwrites one of its records. It is 0 for a chunk
+   *     that replaces lost records, and below cluster version 4
    */
   public record Chunk(
       long index,
@@ -41,7 +44,13 @@ public final class CompactedLog {
       int sizeBytes,
       long maxTimestamp,
       long appendMillis,
-      long tombstoneMillis) {}
+      long tombstoneMillis,
+      @TaggedField(1) long indexedEndOffset) {
+    /** Returns whether a record below {@code offset} may have overwritten one of its records. */
+    boolean isOutdatedAt(long offset) {
+      return indexedEndOffset > 0 && indexedEndOffset < offset;
+    }
+  }
 
   /** The form in a snapshot. */
   public record Stored(long startOffset, long appendedBytes, long timeMillis, List<Chunk> chunks) {
@@ -162,10 +171,23 @@ public final class CompactedLog {
   public OffsetGaps.@Nullable Gap findMissingRange(long baseIndex, long firstWriteOffset) {
     for (Chunk chunk : getChunks()) {
       if (chunk.index() <= baseIndex) {
-        return new OffsetGaps.Gap(getChunkStartOffset(chunk.endOffset() - 1), chunk.endOffset());
+        return getRange(chunk);
       }
     }
     return firstWriteOffset > endOffset ? new OffsetGaps.Gap(endOffset, firstWriteOffset) : null;
+  }
+
+  /** Returns the offsets of the first chunk that is outdated at {@code offset}, or null. */
+  OffsetGaps.@Nullable Gap findOutdatedRange(long offset) {
+    return getChunks().stream()
+        .filter(chunk -> chunk.isOutdatedAt(offset))
+        .findFirst()
+        .map(this::getRange)
+        .orElse(null);
+  }
+
+  private OffsetGaps.Gap getRange(Chunk chunk) {
+    return new OffsetGaps.Gap(getChunkStartOffset(chunk.endOffset() - 1), chunk.endOffset());
   }
 
   /** Returns the start offset of the first chunk that reaches {@code timestamp}, or -1. */

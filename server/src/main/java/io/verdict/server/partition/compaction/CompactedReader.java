@@ -50,7 +50,9 @@ public final class CompactedReader {
   /** Reads from {@code offset} to the end of its chunk. Reports null if the read fails. */
   public void readPage(long offset, Consumer<@Nullable Page> callback) {
     CompactedLog log = partition.getState().compactedLog;
-    if (partition.isDeleted() || !log.containsOffset(offset)) {
+    if (partition.isDeleted()
+        || !log.containsOffset(offset)
+        || log.getChunk(offset).isOutdatedAt(partition.getDiscardedEndOffset())) {
       callback.accept(null);
       return;
     }

@@ -4,6 +4,7 @@ import static io.verdict.server.partition.compaction.CompactedLog.NO_TOMBSTONE;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.metadata.TopicConfig;
+import io.verdict.protocol.net.Versions;
 import io.verdict.server.partition.BrokerContext;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.batch.RecordBatches;
@@ -44,6 +45,7 @@ final class CompactionPass {
   private final PartitionCleaner cleaner;
   private final CompactionQueue queue;
   private final int chunkBytes;
+  private final boolean logsIndexedEndOffset;
   private final TopicConfig config;
 
   /** The log time at which the pass measures all ages. {@link #config} was confirmed after it. */
@@ -74,6 +76,7 @@ final class CompactionPass {
     this.cleaner = cleaner;
     this.queue = context.compactions();
     this.chunkBytes = context.config().chunkBytes();
+    this.logsIndexedEndOffset = context.supportsVersion(Versions.V4);
     this.config = config;
     this.planMillis = planMillis;
     this.callback = callback;
@@ -154,7 +157,13 @@ final class CompactionPass {
         index -> {
           long timeMillis = cleaner.getTimeMillis();
           batches.replaceAll(batch -> setFirstCompactionTime(batch, timeMillis));
-          return createEntry(index, startOffset, nextOffset, batches, timeMillis);
+          return createEntry(
+              index,
+              startOffset,
+              nextOffset,
+              logsIndexedEndOffset ? endOffset : 0,
+              batches,
+              timeMillis);
         },
         this::continueAfterAppend);
   }
@@ -163,6 +172,7 @@ final class CompactionPass {
       long index,
       long startOffset,
       long nextOffset,
+      long indexedEndOffset,
       List<CompactedBatch> batches,
       long timeMillis) {
     long maxTimestamp = RecordBatch.NO_TIMESTAMP;
@@ -181,7 +191,13 @@ final class CompactionPass {
         startOffset,
         timeMillis,
         new CompactedLog.Chunk(
-            index, nextOffset, data.length, maxTimestamp, appendMillis, tombstoneMillis),
+            index,
+            nextOffset,
+            data.length,
+            maxTimestamp,
+            appendMillis,
+            tombstoneMillis,
+            indexedEndOffset),
         data);
   }
 

@@ -1,5 +1,7 @@
 package io.verdict.server.partition.compaction;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Lists;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.InvariantViolation;
@@ -232,8 +234,9 @@ public final class PartitionCleaner {
   }
 
   /**
-   * Lets readers and passes skip lost records. It keeps the chunks before them, unless those are
-   * known to be deleted, since the lost records may have overwritten their keys.
+   * Lets readers and passes skip lost records. The lost records may have overwritten keys of the
+   * chunks before them. So it first drops the chunks that are known to be deleted, and empties
+   * those that are older than the records that this replica has discarded.
    */
   private void skipLostRange(TopicConfig config, OffsetGaps.Gap missing) {
     if (!pendingEntries.isEmpty()) {
@@ -244,10 +247,17 @@ public final class PartitionCleaner {
     if (deletedEndOffset > log.getStartOffset()) {
       deleteRecords(deletedEndOffset, error -> continueMaintenance(config, error));
     } else {
+      OffsetGaps.Gap range =
+          requireNonNullElse(log.findOutdatedRange(partition.getDiscardedEndOffset()), missing);
       appendEntry(
           index ->
               CompactionPass.createEntry(
-                  index, missing.startOffset(), missing.endOffset(), List.of(), getTimeMillis()),
+                  index,
+                  range.startOffset(),
+                  range.endOffset(),
+                  /* indexedEndOffset= */ 0,
+                  List.of(),
+                  getTimeMillis()),
           error -> continueMaintenance(config, error));
     }
   }

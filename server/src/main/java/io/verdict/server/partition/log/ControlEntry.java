@@ -2,6 +2,7 @@ package io.verdict.server.partition.log;
 
 import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.compaction.CompactedLog;
 import io.verdict.server.partition.write.ProducerEpoch;
@@ -88,7 +89,7 @@ public sealed interface ControlEntry {
   }
 
   default byte[] encodeEntry() {
-    byte[] body = CODEC.encode(this);
+    byte[] body = CODEC.encode(this, Versions.LATEST);
     return ByteBuffer.allocate(1 + body.length).put(PREFIX).put(body).array();
   }
 }

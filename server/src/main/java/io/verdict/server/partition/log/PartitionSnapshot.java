@@ -2,6 +2,7 @@ package io.verdict.server.partition.log;
 
 import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.compaction.CompactedLog;
 import java.util.Arrays;
@@ -118,10 +119,13 @@ public sealed interface PartitionSnapshot {
     }
   }
 
-  /** Separates the source offsets from {@code data} of any format, without decoding its state. */
+  /** Separates the source offsets from {@code data} of any format. */
   static Version5 splitSnapshot(byte[] data) {
-    return data.length > 0 && data[0] == Version5.TAG
-        ? (Version5) CODEC.decode(data)
+    // The first byte is negative if tagged fields precede the tag. Other states are not decoded.
+    return data.length > 0
+            && (data[0] == Version5.TAG || data[0] < 0)
+            && CODEC.decode(data) instanceof Version5 version5
+        ? version5
         : new Version5(data, SourceOffsets.UNKNOWN);
   }
 
@@ -130,7 +134,7 @@ public sealed interface PartitionSnapshot {
     byte[] state = splitSnapshot(data).state();
     return offsets.equals(SourceOffsets.UNKNOWN)
         ? state
-        : CODEC.encodeLargeValue(new Version5(state, offsets));
+        : CODEC.encodeLargeValue(new Version5(state, offsets), Versions.LATEST);
   }
 
   default List<OffsetGaps.Gap> gaps() {

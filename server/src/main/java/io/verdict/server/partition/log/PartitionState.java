@@ -2,6 +2,7 @@ package io.verdict.server.partition.log;
 
 import com.google.common.collect.Iterables;
 import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.compaction.CompactedLog;
@@ -152,8 +153,8 @@ public final class PartitionState {
 
   private byte[] encodeSnapshot(PartitionSnapshot snapshot) {
     return keyedRecords.getStableSize().recordCount() > 0 || keyedRecords.hasUnstableWrites()
-        ? PartitionSnapshot.CODEC.encodeLargeValue(snapshot)
-        : PartitionSnapshot.CODEC.encode(snapshot);
+        ? PartitionSnapshot.CODEC.encodeLargeValue(snapshot, Versions.LATEST)
+        : PartitionSnapshot.CODEC.encode(snapshot, Versions.LATEST);
   }
 
   /**

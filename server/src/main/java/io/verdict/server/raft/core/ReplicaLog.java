@@ -296,16 +296,17 @@ public final class ReplicaLog {
   /** Replaces the log, which must not contain the last entry of another replica's snapshot. */
   public void installSnapshot(Snapshot snapshot) {
     SnapshotContent content = SnapshotContent.decode(snapshot);
+    byte[] state = stateMachine.importSnapshot(content.state());
     invalidateSyncsAfter(commitIndex);
     storage.installSnapshot(
         new Snapshot(
             snapshot.index(),
             snapshot.term(),
-            SnapshotContent.encode(generation, content.membership(), content.state())));
+            SnapshotContent.encode(generation, content.membership(), state)));
     commitIndex = snapshot.index();
     committedMembership = content.membership();
     findLatestMembership();
-    stateMachine.restoreSnapshot(commitIndex, content.state());
+    stateMachine.restoreSnapshot(commitIndex, state);
     syncEntries();
   }
 }
