@@ -195,6 +195,12 @@ class StatefulFrameworksIT {
   /** The topic's older records were processed before the migration. */
   private static void checkCutover() throws Exception {
     List<String> charges = new ArrayList<>();
+    // Only the mirror's header reveals the records of a topic that is older than all of them.
+    try (var consumer = openConsumer(verdictServers, "headers")) {
+      consumer.assign(List.of(new TopicPartition("orders", 0)));
+      assertThat(consumer.poll(TIMEOUT).iterator().next().headers().lastHeader("verdict.mirrored"))
+          .isNotNull();
+    }
     String[] cutover = {"cutover", "--group", "charges", "--topic", "orders", "--end-offsets"};
     try (var consumer = openChargeConsumer(charges)) {
       assertThatThrownBy(() -> processRecords(consumer, 1))

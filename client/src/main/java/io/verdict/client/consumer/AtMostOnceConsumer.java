@@ -162,7 +162,7 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
    * @param timeout how long to wait for records
    * @return the number of records that this call finished
    * @throws KafkaException if {@link RecordHandler#reconcileRecord} threw, or Kafka's consumer did
-   * @throws CutoverRequiredException if the group is new to a mirrored topic
+   * @throws CutoverRequiredException if the group has no cutover in a mirrored topic
    */
   public int processRecords(Duration timeout) {
     if (records.isEmpty()) {

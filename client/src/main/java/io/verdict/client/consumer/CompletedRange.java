@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param identity null if release 0.2 stored the range
  */
 record CompletedRange(long startOffset, long endOffset, @Nullable Identity identity) {
+  static final long NO_CUTOVER = -1;
+
   private static final String UUID_PATTERN = "\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
 
   private static final Pattern METADATA =
@@ -31,7 +33,8 @@ record CompletedRange(long startOffset, long endOffset, @Nullable Identity ident
    * Tells the range's records from later ones at the same offsets, which a recreated topic, a
    * restore or a recovery causes.
    *
-   * @param cutoverOffset the topic's records below it are complete even outside the range
+   * @param cutoverOffset the topic's records below it are complete even outside the range; {@link
+   *     #NO_CUTOVER} without a declaration
    */
   record Identity(UUID topicId, long maxLeaderEpoch, long maxTimestamp, long cutoverOffset) {
     boolean matchesRecord(ConsumerRecord<?, ?> record) {
@@ -84,7 +87,7 @@ record CompletedRange(long startOffset, long endOffset, @Nullable Identity ident
                 UUID.fromString(matcher.group(3)),
                 Long.parseLong(matcher.group(4)),
                 Long.parseUnsignedLong(matcher.group(5), 16),
-                matcher.group(6) == null ? 0 : Long.parseLong(matcher.group(6)));
+                matcher.group(6) == null ? NO_CUTOVER : Long.parseLong(matcher.group(6)));
     return Optional.of(
         new CompletedRange(Long.parseLong(matcher.group(1)), stored.offset(), identity));
   }
@@ -108,11 +111,26 @@ record CompletedRange(long startOffset, long endOffset, @Nullable Identity ident
                 + " "
                 + Long.toHexString(identity.maxTimestamp())
                 // Release 0.3 ignores a range with this field.
-                + (identity.cutoverOffset() == 0 ? "" : " " + identity.cutoverOffset()));
+                + (hasCutover() ? " " + identity.cutoverOffset() : ""));
   }
 
   long getCutoverOffset() {
-    return identity == null ? 0 : identity.cutoverOffset();
+    return identity == null ? NO_CUTOVER : identity.cutoverOffset();
+  }
+
+  boolean hasCutover() {
+    return getCutoverOffset() != NO_CUTOVER;
+  }
+
+  /** Adds a cutover to a group that had started without one. Its progress remains complete. */
+  CompletedRange addCutover(UUID topicId, long cutoverOffset) {
+    if (identity == null || cutoverOffset >= endOffset) {
+      return createCutover(topicId, Math.max(cutoverOffset, endOffset));
+    }
+    return new CompletedRange(
+        startOffset,
+        endOffset,
+        new Identity(topicId, identity.maxLeaderEpoch(), identity.maxTimestamp(), cutoverOffset));
   }
 
   boolean containsOffset(long offset) {

@@ -2,6 +2,7 @@ package io.verdict.client.consumer;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -40,6 +41,7 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
   private final Consumer<?, ?> store;
   private final UUID clusterId;
   private final Function<String, Optional<UUID>> findTopicId;
+  private final CutoverCheck cutoverCheck;
 
   /** As they were before the latest fetch. */
   private final Map<TopicPartition, UUID> topicIds = new HashMap<>();
@@ -64,6 +66,7 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
     this.store = store;
     this.clusterId = clusterId;
     this.findTopicId = findTopicId;
+    cutoverCheck = new CutoverCheck(source, store, clusterId, Instant.now());
   }
 
   /**
@@ -85,7 +88,7 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
         newTopicIds.put(partition.topic(), requireNonNull(currentIds.get(partition)));
       }
     }
-    newTopicIds.forEach(new CutoverCheck(source, store, clusterId)::checkTopic);
+    newTopicIds.forEach(cutoverCheck::checkTopic);
 
     Map<TopicPartition, List<ConsumerRecord<K, V>>> admitted = new LinkedHashMap<>();
     for (TopicPartition partition : polled.partitions()) {
@@ -141,9 +144,14 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
             });
   }
 
-  /** Returns the range that contains an admitted {@code record}, or null. */
+  /**
+   * Returns the range that contains an admitted {@code record}, or null.
+   *
+   * @throws CutoverRequiredException if the record is mirrored, and its partition has no cutover
+   */
   @Nullable CompletedRange findRange(ConsumerRecord<K, V> record) {
     CompletedRange range = ranges.get(new TopicPartition(record.topic(), record.partition()));
+    cutoverCheck.checkRecord(record, range);
     return range != null && range.containsOffset(record.offset()) ? range : null;
   }
 
@@ -165,7 +173,7 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
             CompletedRange added =
                 CompletedRange.coverRecords(
                     topicId,
-                    earlier == null ? 0 : earlier.getCutoverOffset(),
+                    earlier == null ? CompletedRange.NO_CUTOVER : earlier.getCutoverOffset(),
                     requireNonNull(readOffsets.get(partition)),
                     records);
             CompletedRange own = ownRanges.merge(partition, added, CompletedRange::mergeRange);

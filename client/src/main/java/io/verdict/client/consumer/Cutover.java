@@ -25,8 +25,8 @@ import org.apache.kafka.common.TopicPartition;
  * record, even in a replay.
  *
  * <p>Each method takes a client's connection properties, and returns the declared offsets by
- * partition. It omits a partition in which the group has passed its cutover, and changes nothing
- * there. It throws {@link IllegalStateException} while the group has members.
+ * partition. It omits a partition in which the group has passed a declared cutover, and changes
+ * nothing there. It throws {@link IllegalStateException} while the group has members.
  */
 public final class Cutover {
   private Cutover() {}
@@ -100,8 +100,8 @@ public final class Cutover {
     Map<Integer, Long> endOffsets = new TreeMap<>();
     group.endOffsets(partitions).forEach((key, offset) -> endOffsets.put(key.partition(), offset));
     SortedMap<Integer, Long> offsets = new TreeMap<>(selectOffsets.apply(endOffsets));
-    // A repeated declaration must not mark a running group's backlog as processed.
-    for (Consumer<?, ?> consumer : List.of(group, store)) {
+    Map<Integer, CompletedRange> progress = new HashMap<>();
+    for (Consumer<?, ?> consumer : List.of(store, group)) {
       consumer
           .committed(partitions)
           .forEach(
@@ -109,17 +109,24 @@ public final class Cutover {
                   CompletedRange.decodeRange(clusterId, stored)
                       .filter(range -> range.matchesTopic(topicId))
                       .filter(range -> range.endOffset() > range.getCutoverOffset())
-                      .ifPresent(range -> offsets.remove(partition.partition())));
+                      .ifPresent(range -> progress.put(partition.partition(), range)));
     }
+    // A repeated declaration must not mark a running group's backlog as processed.
+    offsets
+        .keySet()
+        .removeIf(index -> progress.containsKey(index) && progress.get(index).hasCutover());
     Map<TopicPartition, Long> startOffsets = group.beginningOffsets(partitions);
     Map<TopicPartition, OffsetAndMetadata> ranges = new HashMap<>();
     offsets.forEach(
         (index, offset) -> {
           TopicPartition partition = new TopicPartition(topic, index);
           long cutoverOffset = Math.max(offset, requireNonNull(startOffsets.get(partition)));
-          ranges.put(
-              partition,
-              CompletedRange.createCutover(topicId, cutoverOffset).encodeRange(clusterId));
+          CompletedRange earlier = progress.get(index);
+          CompletedRange declared =
+              earlier == null
+                  ? CompletedRange.createCutover(topicId, cutoverOffset)
+                  : earlier.addCutover(topicId, cutoverOffset);
+          ranges.put(partition, declared.encodeRange(clusterId));
         });
     // The first commit fails if the group has members, and then nothing is declared.
     group.commitSync(ranges);

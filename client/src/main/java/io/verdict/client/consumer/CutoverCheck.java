@@ -13,59 +13,90 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Stops a new group on a mirrored topic. Its records may have been processed on the source cluster,
+ * Stops a group on a mirrored topic. Its records may have been processed on the source cluster,
  * which left no claims here. Offsets that MirrorMaker has translated are only lower bounds, so they
  * do not replace a {@link Cutover}.
+ *
+ * @param openTime when the consumer was opened
  */
-record CutoverCheck(Consumer<?, ?> source, Consumer<?, ?> store, UUID clusterId) {
+record CutoverCheck(Consumer<?, ?> source, Consumer<?, ?> store, UUID clusterId, Instant openTime) {
+  /** config/mirror-maker-migrate.properties adds it to every record. */
+  static final String MIRRORED_HEADER = "verdict.mirrored";
+
   /** A producer may create a record just before its topic, or by a clock that is behind. */
   private static final Duration MAX_TOPIC_CLOCK_SKEW = Duration.ofSeconds(5);
 
   /**
-   * Checks every partition of {@code topic}, because a mirror also copies records that are newer
-   * than its target, and some partitions may have only those.
+   * @param range the completed range of the record's partition
+   * @throws CutoverRequiredException if {@code record} has the mirror's header, is not complete,
+   *     and its partition has no declared cutover
+   */
+  void checkRecord(ConsumerRecord<?, ?> record, @Nullable CompletedRange range) {
+    if (record.headers().lastHeader(MIRRORED_HEADER) != null
+        && (range == null || !(range.hasCutover() || range.containsOffset(record.offset())))) {
+      throw createException(
+          new TopicPartition(record.topic(), record.partition()),
+          "record at offset %d has the header %s".formatted(record.offset(), MIRRORED_HEADER));
+    }
+  }
+
+  /**
+   * Covers the mirrors that add no header. It checks every partition of {@code topic}, because a
+   * mirror also copies records that are newer than its target, and some partitions may have only
+   * those.
    *
    * @throws CutoverRequiredException if a partition without a completed range begins with a record
-   *     that is older than the cluster or the topic
+   *     that may be older than the cluster or the topic
    */
   void checkTopic(String topic, UUID topicId) {
-    Optional<Instant> foundingTime = TimestampedIds.findCreationTime(clusterId);
-    if (foundingTime.isEmpty()) {
-      return; // Before release 0.4, groups processed such records without a declaration.
+    Optional<Instant> creationTime = TimestampedIds.findCreationTime(topicId);
+    Set<TopicPartition> partitions = Cutover.listPartitions(source, topic);
+    boolean hasRange = false;
+    for (Consumer<?, ?> group : List.of(source, store)) {
+      Map<TopicPartition, OffsetAndMetadata> offsets = group.committed(partitions);
+      hasRange |=
+          partitions.removeIf(
+              partition ->
+                  CompletedRange.decodeRange(clusterId, offsets.get(partition)).isPresent());
     }
+    if (hasRange && creationTime.isEmpty()) {
+      return; // Before release 0.4, groups started without a declaration.
+    }
+    // A topic of an earlier release has no creation time, but it precedes this consumer.
     Instant earliestLocalTime =
         Collections.max(
             List.of(
-                foundingTime.get(),
-                TimestampedIds.findCreationTime(topicId)
-                    .orElse(Instant.EPOCH)
-                    .minus(MAX_TOPIC_CLOCK_SKEW)));
-    Set<TopicPartition> partitions = Cutover.listPartitions(source, topic);
-    for (Consumer<?, ?> group : List.of(source, store)) {
-      Map<TopicPartition, OffsetAndMetadata> offsets = group.committed(partitions);
-      partitions.removeIf(
-          partition -> CompletedRange.decodeRange(clusterId, offsets.get(partition)).isPresent());
-    }
+                TimestampedIds.findCreationTime(clusterId).orElse(Instant.EPOCH),
+                creationTime.orElse(openTime).minus(MAX_TOPIC_CLOCK_SKEW)));
     source
         .offsetsForTimes(partitions.stream().collect(toMap(identity(), partition -> 0L)))
         .forEach(
             (partition, first) -> {
               if (first != null && first.timestamp() < earliestLocalTime.toEpochMilli()) {
-                throw createException(partition, Instant.ofEpochMilli(first.timestamp()));
+                throw createException(
+                    partition,
+                    "first record (%s) %s"
+                        .formatted(
+                            Instant.ofEpochMilli(first.timestamp()),
+                            creationTime.isPresent()
+                                ? "is older than the cluster or the topic"
+                                : "may be older than the topic, which predates release 0.4"));
               }
             });
   }
 
-  private CutoverRequiredException createException(TopicPartition partition, Instant timestamp) {
+  private CutoverRequiredException createException(TopicPartition partition, String evidence) {
     return new CutoverRequiredException(
-        ("Group '%1$s' is new to %2$s, whose first record (%3$s) is older than the cluster or the"
-                + " topic. If the topic was mirrored, its records may have been processed already."
-                + " Stop the group's consumers, and declare which ones with 'verdict cutover"
-                + " --group %1$s --topic %4$s' and one of --end-offsets, --offsets or --none")
-            .formatted(source.groupMetadata().groupId(), partition, timestamp, partition.topic()));
+        ("Group '%1$s' has no cutover in %2$s, whose %3$s. If the topic was mirrored, its records"
+                + " may have been processed already. Stop the group's consumers, and declare which"
+                + " ones with 'verdict cutover --group %1$s --topic %4$s' and one of"
+                + " --end-offsets, --offsets or --none")
+            .formatted(source.groupMetadata().groupId(), partition, evidence, partition.topic()));
   }
 }

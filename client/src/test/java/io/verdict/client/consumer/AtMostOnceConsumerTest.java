@@ -27,6 +27,7 @@ import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -44,6 +45,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AtMostOnceConsumerTest {
   private static final TopicPartition PARTITION = new TopicPartition("orders", 0);
@@ -55,8 +57,9 @@ class AtMostOnceConsumerTest {
   private final List<String> failingCalls = new ArrayList<>();
   private MockConsumer<String, String> source;
   private OutcomeProducer<?, ?> producer = cluster;
-  private Optional<UUID> topicId = Optional.of(new UUID(0, 1));
-  private UUID clusterId = new UUID(1, 1);
+  private Optional<UUID> topicId = Optional.of(createId(0));
+  private UUID clusterId = createId(0);
+  private final RecordHeaders headers = new RecordHeaders();
   private int leaderEpoch = 1;
   private int partitionEpoch = 1;
   private long timestamp = 1;
@@ -117,13 +120,54 @@ class AtMostOnceConsumerTest {
     assertThatThrownBy(() -> finishPoll(consumer)).isInstanceOf(CutoverRequiredException.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void stopsANewGroupInAnUpgradedCluster(boolean hasCreationTime) {
+    clusterId = new UUID(1, 1);
+    topicId = Optional.of(hasCreationTime ? createId(200_000) : new UUID(0, 1));
+
+    assertThatThrownBy(() -> finishPoll(openConsumer(0, "a")))
+        .isInstanceOf(CutoverRequiredException.class);
+  }
+
   @Test
-  void requiresNoCutoverInAnUpgradedCluster() {
-    topicId = Optional.of(TimestampedIds.createId(200_000, new Random(2)));
+  void requiresNoCutoverInAnUpgradedClusterForRecordsAfterTheConsumersStart() {
+    clusterId = new UUID(1, 1);
+    topicId = Optional.of(new UUID(0, 1));
+    timestamp = Instant.now().plusSeconds(600).toEpochMilli();
 
     finishPoll(openConsumer(0, "a"));
 
     assertThat(calls).containsExactly("process a");
+  }
+
+  @Test
+  void requiresNoCutoverInAnUpgradedClusterOfAGroupWithARangeInAnotherPartition() {
+    clusterId = new UUID(1, 1);
+    topicId = Optional.of(new UUID(0, 1));
+    rangeStore.commitSync(Map.of(OTHER_PARTITION, new OffsetAndMetadata(3, "0")));
+
+    finishPoll(openConsumer(0, "a"));
+
+    assertThat(calls).containsExactly("process a");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 'a,b,c'", "2, 'a,c'"})
+  void stopsAtAMirroredRecordThatIsNewerThanItsTopic(long cutoverOffset, String expectedKeys) {
+    finishPoll(openConsumer(0, "a"));
+    headers.add(CutoverCheck.MIRRORED_HEADER, null);
+    AtMostOnceConsumer<String, String> consumer = openConsumer(1, "b", "c");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> finishPoll(consumer)).isInstanceOf(CutoverRequiredException.class);
+    }
+
+    declareCutover(cutoverOffset);
+    finishPoll(openConsumer(0, "a", "b"));
+    finishPoll(openConsumer(2, "c"));
+
+    assertThat(calls)
+        .isEqualTo(Stream.of(expectedKeys.split(",")).map(key -> "process " + key).toList());
   }
 
   @Test
@@ -291,11 +335,11 @@ class AtMostOnceConsumerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 1, 1", "1, 2, 1", "1, 1, 2"})
+  @CsvSource({"1, 1, 1", "0, 2, 1", "0, 1, 2"})
   void handlesOtherRecordsAtCompletedOffsets(long newTopicId, int newEpoch, long newTimestamp) {
     finishPoll(openConsumer(0, "a", "b", "c"));
     calls.clear();
-    topicId = Optional.of(new UUID(0, newTopicId));
+    topicId = Optional.of(createId(newTopicId));
     leaderEpoch = newEpoch;
     timestamp = newTimestamp;
     claimKey("e");
@@ -320,7 +364,7 @@ class AtMostOnceConsumerTest {
   void readsARecreatedTopicFromItsBeginning() {
     AtMostOnceConsumer<String, String> consumer = openConsumer(0, "a");
     finishPoll(consumer);
-    topicId = Optional.of(new UUID(0, 2));
+    topicId = Optional.of(createId(1));
     addRecords(1, "c");
     assertThat(consumer.processRecords(Duration.ZERO)).isZero();
 
@@ -334,7 +378,7 @@ class AtMostOnceConsumerTest {
   void rewindsARecreatedTopicThatEndsAtTheFormerPosition() {
     AtMostOnceConsumer<String, String> consumer = openConsumer(0, "a");
     finishPoll(consumer);
-    topicId = Optional.of(new UUID(0, 2));
+    topicId = Optional.of(createId(1));
 
     assertThat(consumer.processRecords(Duration.ZERO)).isZero();
 
@@ -430,8 +474,8 @@ class AtMostOnceConsumerTest {
   void keepsAnOffsetThatWasCopiedFromAnotherCluster() {
     finishPoll(openConsumer(0, "a"));
     Map<TopicPartition, OffsetAndMetadata> copied = source.committed(Set.of(PARTITION));
-    clusterId = new UUID(1, 2);
-    topicId = Optional.of(new UUID(0, 2));
+    clusterId = createId(1);
+    topicId = Optional.of(createId(1));
     AtMostOnceConsumer<String, String> consumer = openConsumer(1, "b");
     source.commitSync(copied);
 
@@ -568,8 +612,12 @@ class AtMostOnceConsumerTest {
   }
 
   private void foundCluster(long foundingMillis, long topicCreationMillis) {
-    clusterId = TimestampedIds.createId(foundingMillis, new Random(1));
-    topicId = Optional.of(TimestampedIds.createId(topicCreationMillis, new Random(2)));
+    clusterId = createId(foundingMillis);
+    topicId = Optional.of(createId(topicCreationMillis));
+  }
+
+  private static UUID createId(long creationMillis) {
+    return TimestampedIds.createId(creationMillis, new Random(1));
   }
 
   private TopicDescription describeTopic(UUID id) {
@@ -594,7 +642,7 @@ class AtMostOnceConsumerTest {
               0,
               keys[index],
               "",
-              new RecordHeaders(),
+              new RecordHeaders(headers.toArray()),
               Optional.of(leaderEpoch)));
     }
   }
