@@ -13,6 +13,7 @@ import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +95,8 @@ final class ExternalFailures {
           || cause instanceof ProducerFencedException
           || (cause instanceof KafkaException && cause.getCause() instanceof VerdictException)
           || (cause instanceof org.apache.kafka.common.errors.TimeoutException && isTransactional)
-          || (cause instanceof TimeoutException && send.hasUnconfirmedWrite().getAsBoolean())) {
+          || ((cause instanceof TimeoutException || cause instanceof RetriableException)
+              && send.hasUnconfirmedWrite().getAsBoolean())) {
         return true;
       }
     }

@@ -6,7 +6,7 @@ import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of the transaction of a thread's latest send. The timeout of a send's future has no
+ * The state of a thread's latest send, or of its transaction. The timeout of a send's future has no
  * cause, so only this state tells an outage from a missing topic or the listener's own timeout.
  */
 record LatestSend(

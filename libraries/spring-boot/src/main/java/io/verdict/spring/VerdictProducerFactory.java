@@ -39,7 +39,8 @@ public class VerdictProducerFactory<K, V> extends DefaultKafkaProducerFactory<K,
   @Override
   protected Producer<K, V> createRawProducer(Map<String, Object> properties) {
     if (properties.get("transactional.id") == null) {
-      return super.createRawProducer(properties);
+      Producer<K, V> producer = super.createRawProducer(properties);
+      return transactionCapable() ? ListenerSendInterceptor.wrapProducer(producer) : producer;
     }
     Producer<K, V> producer =
         new SpringProducer<>(properties, getKeySerializer(), getValueSerializer());
