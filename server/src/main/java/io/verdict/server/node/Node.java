@@ -287,6 +287,7 @@ public final class Node {
             authorizer,
             new LoopMetrics(),
             memory);
+    context.load().startSampling();
     DiscoveryHandler.register(context);
     Gateway.startGateway(context, cluster, components.broker().minRelayBrokerCount());
     acceptTunnels(context, cluster);

@@ -16,7 +16,32 @@ public record LoopContext(
     ClusterView cluster,
     Authorizer authorizer,
     LoopMetrics metrics,
-    NodeMemory memory) {
+    NodeMemory memory,
+    LoopLoad load) {
+
+  public LoopContext(
+      NodeIdentity identity,
+      EventLoop loop,
+      int loopIndex,
+      int loopCount,
+      MessageDispatcher dispatcher,
+      ClusterView cluster,
+      Authorizer authorizer,
+      LoopMetrics metrics,
+      NodeMemory memory) {
+    this(
+        identity,
+        loop,
+        loopIndex,
+        loopCount,
+        dispatcher,
+        cluster,
+        authorizer,
+        metrics,
+        memory,
+        new LoopLoad(loop));
+  }
+
   /** Creates the context of a node that does not authenticate its clients. */
   public LoopContext(
       NodeIdentity identity,
