@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import io.verdict.cli.TestCluster.CommandResult;
+import io.verdict.client.Aborted;
 import io.verdict.client.Transaction;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.transaction.Handle;
@@ -14,7 +15,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
@@ -166,6 +169,32 @@ class RecoveryIT {
     producer.sendRecord(transaction, new ProducerRecord<>("orders", "order"));
     producer.commitTransaction(transaction);
     return transaction.getHandle();
+  }
+
+  @Test
+  void abortsATransactionThatStaysOpenWhileItsRecordIsLost() throws Exception {
+    try (TestCluster cluster = TestCluster.startCluster(1, 3)) {
+      cluster.runClientCommand("topic", "create", "orders", "--partitions", "1");
+      waitUntilHealthy(cluster);
+      cluster.processes().getNode(4).killProcess();
+      await().atMost(Duration.ofMinutes(2)).until(() -> commitKey(cluster, "lost").exitCode() == 0);
+      Map<String, Object> properties = new HashMap<>(cluster.createClientProperties());
+      properties.put("transaction.timeout.ms", "600000");
+      try (var producer =
+          VerdictProducer.open(properties, new StringSerializer(), new StringSerializer())) {
+        Transaction transaction = producer.beginTransaction();
+        producer.sendRecord(transaction, new ProducerRecord<>("orders", "open"));
+        producer.flushTransaction(transaction);
+
+        cluster.processes().killCluster();
+        deleteDisks(cluster, List.of(2, 3));
+        recoverLocally(cluster, List.of(1, 4), "--exclude-node", "2,3", "--accept-data-loss");
+        cluster.processes().startCluster();
+        waitUntilHealthy(cluster);
+
+        assertThat(producer.commitTransaction(transaction)).isInstanceOf(Aborted.class);
+      }
+    }
   }
 
   private static void inspectNodes(TestCluster cluster, Path directory, Path planDirectory)

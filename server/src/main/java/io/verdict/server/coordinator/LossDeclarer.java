@@ -1,5 +1,6 @@
 package io.verdict.server.coordinator;
 
+import io.verdict.server.coordinator.format.StateLogEntry;
 import io.verdict.server.coordinator.format.StateRecord;
 import io.verdict.server.coordinator.state.DataLossHistory;
 import io.verdict.server.coordinator.state.ShardState;
@@ -34,6 +35,20 @@ record LossDeclarer(LoopContext context, Replica replica, LossPolicy policy) {
         state,
         UnappliedTail.readTail(replica, state).createWithholding(),
         Objects.requireNonNull(policy.restorePoint()).settlements().get(replica.getGroupId()));
+  }
+
+  /** Returns whether a recovery may have removed records of this shard's undecided transactions. */
+  boolean isGenerationUndeclared(ShardState state) {
+    return policy.generationId() != 0 && policy.generationId() != state.getGenerationId();
+  }
+
+  byte[] createGenerationCommand(ShardState state) {
+    return new StateLogEntry(
+            UnappliedTail.readTail(replica, state).logTimeMillis(),
+            /* keyHorizonMillis= */ 0,
+            /* handleHorizonMillis= */ 0,
+            List.of(new StateRecord.StartGeneration(policy.generationId())))
+        .encodePayload();
   }
 
   byte[] createCommand(

@@ -6,5 +6,6 @@ import org.jspecify.annotations.Nullable;
  * What a shard needs to declare a loss.
  *
  * @param restorePoint null unless this node was restored from a backup
+ * @param generationId the generation of the latest recovery, or 0
  */
-public record LossPolicy(@Nullable RestorePoint restorePoint) {}
+public record LossPolicy(@Nullable RestorePoint restorePoint, long generationId) {}

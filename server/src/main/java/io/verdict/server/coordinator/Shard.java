@@ -51,7 +51,7 @@ final class Shard implements StateMachine {
   /** The requests that arrived between this replica's election and its first commit. */
   private List<Runnable> heldRequests = new ArrayList<>();
 
-  /** The entry with which this leader declares a loss before it serves, or 0. */
+  /** The entry with which this leader declares a loss or a generation before it serves, or 0. */
   private long declarationIndex;
 
   private long appliedTerm;
@@ -308,6 +308,10 @@ final class Shard implements StateMachine {
     deferralMarker.onLeadershipGained();
     if (lossDeclarer.isRestoreUndeclared(state)) {
       declarationIndex = replica.appendEntry(lossDeclarer.createRestoreCommand(state));
+      return;
+    }
+    if (lossDeclarer.isGenerationUndeclared(state)) {
+      declarationIndex = replica.appendEntry(lossDeclarer.createGenerationCommand(state));
       return;
     }
     leader = ShardLeader.startTerm(context, replica, state, store, brokers, deferralMarker, config);

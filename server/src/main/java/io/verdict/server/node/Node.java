@@ -53,6 +53,7 @@ import io.verdict.server.wal.NodeStorage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -251,14 +252,13 @@ public final class Node {
   }
 
   private LossPolicy createLossPolicy() {
-
     RestoreMarker marker = directory.getRestoreMarker();
-
-    return marker == null
-        ? new LossPolicy(null)
-        : new LossPolicy(
-            new RestorePoint(
-                marker.backupWallClockMillis(), marker.lastTerms(), restoreSettlements));
+    return new LossPolicy(
+        marker == null
+            ? null
+            : new RestorePoint(
+                marker.backupWallClockMillis(), marker.lastTerms(), restoreSettlements),
+        Objects.requireNonNull(directory.getGeneration()).id());
   }
 
   private NodeLoop createComponents(int loopIndex, Founding founding) {

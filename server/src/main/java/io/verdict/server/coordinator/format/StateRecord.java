@@ -123,6 +123,13 @@ public sealed interface StateRecord {
   record SettleTransactions(List<TransactionId> committedIds, List<TransactionId> abortedIds)
       implements StateRecord {}
 
+  /**
+   * Precedes every decision after a recovery, from cluster version 4. It closes every epoch, since
+   * a recovered partition may lack acknowledged writes of the undecided transactions.
+   */
+  @Tag(44)
+  record StartGeneration(long generationId) implements StateRecord {}
+
   /** Admits unstored keys without a creation time again, after every earlier loss. */
   @Tag(41)
   record AcknowledgeLoss() implements StateRecord {}

@@ -54,6 +54,7 @@ public final class ShardState {
   private long lastEntryIndex;
   private long keyHorizonMillis;
   private long handleHorizonMillis;
+  private long generationId;
 
   // Only a leader of version 1 uses these, after it has received them in a snapshot.
   private long lastProducerId;
@@ -87,7 +88,8 @@ public final class ShardState {
       int[] deletionMarks) {}
 
   /** A snapshot of a log that holds records of cluster version 4. */
-  record ImageV4(ImageV3 base, List<StateRecord.SettleTransactions> settlements) {}
+  record ImageV4(
+      ImageV3 base, List<StateRecord.SettleTransactions> settlements, long generationId) {}
 
   /** Restores {@code snapshot}, which is empty for the initial state. */
   public ShardState(int shard, int shardCount, ShardStore store, byte[] snapshot) {
@@ -97,6 +99,7 @@ public final class ShardState {
     ImageV4 imageV4 =
         snapshot.length == 0 ? upgradeImage(createInitialImage()) : decodeSnapshot(snapshot);
     settledOutcomes = new SettledOutcomes(imageV4.settlements());
+    generationId = imageV4.generationId();
     ImageV3 imageV3 = imageV4.base();
     deletionMarks = new DeletionMarks(imageV3.deletionMarks());
     withheldOutcomes = new WithheldOutcomes(imageV3.withheldOutcomes());
@@ -143,7 +146,7 @@ public final class ShardState {
       return upgradeImage(CODEC_V2.decode(snapshot));
     }
     return CODEC_V3.canDecode(snapshot)
-        ? new ImageV4(CODEC_V3.decode(snapshot), List.of())
+        ? new ImageV4(CODEC_V3.decode(snapshot), List.of(), 0)
         : CODEC_V4.decode(snapshot);
   }
 
@@ -151,7 +154,8 @@ public final class ShardState {
     return new ImageV4(
         new ImageV3(
             image, TransactionRegistry.Image.EMPTY, WithheldOutcomes.Image.EMPTY, new int[0]),
-        List.of());
+        List.of(),
+        0);
   }
 
   public byte[] createSnapshot() {
@@ -171,7 +175,10 @@ public final class ShardState {
             outbox.createImage(),
             epochs);
     ImageV2 imageV2 = new ImageV2(image, lossHistory.createImage());
-    if (!registry.isEmpty() || !withheldOutcomes.isEmpty() || !deletionMarks.isEmpty()) {
+    if (!registry.isEmpty()
+        || !withheldOutcomes.isEmpty()
+        || !deletionMarks.isEmpty()
+        || generationId != 0) {
       ImageV3 imageV3 =
           new ImageV3(
               imageV2,
@@ -179,9 +186,9 @@ public final class ShardState {
               withheldOutcomes.createImage(),
               deletionMarks.createImage());
       List<StateRecord.SettleTransactions> settlements = settledOutcomes.listRecords();
-      return settlements.isEmpty()
+      return settlements.isEmpty() && generationId == 0
           ? CODEC_V3.encode(imageV3)
-          : CODEC_V4.encode(new ImageV4(imageV3, settlements));
+          : CODEC_V4.encode(new ImageV4(imageV3, settlements, generationId));
     }
     return lossHistory.isEmpty() ? CODEC.encode(image) : CODEC_V2.encode(imageV2);
   }
@@ -260,6 +267,9 @@ public final class ShardState {
       withheldOutcomes.addLoss(index, withhold);
     } else if (record instanceof StateRecord.SettleTransactions settlement) {
       settledOutcomes.addRecord(settlement);
+    } else if (record instanceof StateRecord.StartGeneration generation) {
+      generationId = generation.generationId();
+      closeAllEpochs();
     } else if (record instanceof StateRecord.AcknowledgeLoss) {
       withheldOutcomes.acknowledgeLoss();
     } else if (record instanceof StateRecord.SetWallClock clock) {
@@ -286,6 +296,10 @@ public final class ShardState {
     lastProducerId += SKIPPED_PRODUCER_IDS / shardCount * shardCount;
     lastRetiredProducerId = lastProducerId;
     outbox.skipChanges();
+    closeAllEpochs();
+  }
+
+  private void closeAllEpochs() {
     // The map's order differs between replicas, and the outbox must not.
     openEpochs.values().stream()
         .sorted(Comparator.comparingLong(ProducerEpoch::getProducerId))
@@ -415,6 +429,11 @@ public final class ShardState {
 
   public double getKeysPerDay() {
     return keyRate.getKeysPerDay();
+  }
+
+  /** Returns the id of the last {@link StateRecord.StartGeneration}, or 0. */
+  public long getGenerationId() {
+    return generationId;
   }
 
   public long getLastEntryIndex() {
