@@ -94,7 +94,7 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"coordinator", "kafka.group"})
+  @ValueSource(strings = {"coordinator", "kafka.group", "raft"})
   void keepsSubpackagesFreeOfCycles(String component) {
     checkSubpackagesAreFreeOfCycles(component);
   }
@@ -105,14 +105,6 @@ class ArchitectureTest {
       withExceptions = AssertionError.class)
   void keepsPartitionPackagesFreeOfCycles() {
     checkSubpackagesAreFreeOfCycles("partition");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "RaftHost and its parts form a cycle",
-      withExceptions = AssertionError.class)
-  void keepsRaftPackagesFreeOfCycles() {
-    checkSubpackagesAreFreeOfCycles("raft");
   }
 
   @Test

@@ -11,7 +11,6 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.timing.ElectionTiming;
 import io.verdict.server.raft.Member;
 import io.verdict.server.raft.health.GroupHealth;
-import io.verdict.server.raft.health.HandoverPolicy;
 import io.verdict.server.raft.health.LeaderTimeout;
 import java.util.ArrayList;
 import java.util.Comparator;

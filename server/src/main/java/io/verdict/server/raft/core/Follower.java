@@ -6,6 +6,7 @@ import io.verdict.protocol.message.RaftMessage.Append;
 import io.verdict.protocol.message.RaftMessage.AppendResponse;
 import io.verdict.protocol.message.RaftMessage.AppendStatus;
 import io.verdict.protocol.net.Connection;
+import io.verdict.server.raft.context.LogContext;
 import java.util.List;
 
 /** A replica's role as the follower of one term's leader. */
@@ -111,7 +112,7 @@ final class Follower implements Role {
       return append.usesReserve();
     }
     long backlogCount = Math.max(0, append.commitIndex() - append.previousIndex() - entryCount);
-    int appendBytes = ReplicaLog.getSizeBytes(append.entries());
+    int appendBytes = LogContext.getSizeBytes(append.entries());
     if (backlogCount == 0
         && (appendBytes <= MAX_UNCHECKED_APPEND_BYTES
             || !GroupIds.isPartition(replica.getGroupId()))) {
@@ -127,7 +128,7 @@ final class Follower implements Role {
    */
   private boolean isApplyDue(List<LogEntry> entries) {
     long nowNanos = connection.getLastReceiveNanos();
-    receivedBytesSinceApply += ReplicaLog.getSizeBytes(entries);
+    receivedBytesSinceApply += LogContext.getSizeBytes(entries);
     if (GroupIds.isPartition(replica.getGroupId())
         && !entries.isEmpty()
         && receivedBytesSinceApply < APPLY_BATCH_BYTES

@@ -7,6 +7,7 @@ import io.verdict.protocol.message.RaftMessage.AppendResponse;
 import io.verdict.protocol.net.Connection;
 import io.verdict.server.raft.Member;
 import io.verdict.server.raft.Membership;
+import io.verdict.server.raft.context.LogContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -152,7 +153,7 @@ public final class Leader implements Role {
 
   long appendEntry(LogEntry.Type type, byte[] payload) {
     LogEntry entry = new LogEntry(replica.getTerm(), type, payload);
-    addUncommittedBytes(ReplicaLog.getSizeBytes(entry));
+    addUncommittedBytes(LogContext.getSizeBytes(entry));
     host.schedulePoll(replica);
     return log.appendEntry(entry);
   }
@@ -213,7 +214,7 @@ public final class Leader implements Role {
 
   void onEntryApplied(long index, LogEntry entry) {
     if (index >= termStartIndex) {
-      addUncommittedBytes(-ReplicaLog.getSizeBytes(entry));
+      addUncommittedBytes(-LogContext.getSizeBytes(entry));
     }
   }
 

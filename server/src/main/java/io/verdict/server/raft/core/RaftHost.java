@@ -1,7 +1,6 @@
 package io.verdict.server.raft.core;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.log.GroupIds;
@@ -30,6 +29,7 @@ import io.verdict.server.raft.ReplicaHost;
 import io.verdict.server.raft.Snapshot;
 import io.verdict.server.raft.SnapshotContent;
 import io.verdict.server.raft.StateMachine;
+import io.verdict.server.raft.health.HealthContext;
 import io.verdict.server.raft.health.PeerMonitor;
 import io.verdict.server.raft.transfer.CatchUpThrottle;
 import io.verdict.server.runtime.LoopContext;
@@ -53,8 +53,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Work follows traffic. A replica is flushed at the end of an iteration only if it asked to be,
  * and is polled only while it has unfinished work; an idle partition costs nothing.
  */
-public final class RaftHost implements ReplicaHost {
-  public static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+public final class RaftHost implements ReplicaHost, HealthContext {
 
   private final LoopContext context;
   private final LogStore store;
@@ -167,10 +166,12 @@ public final class RaftHost implements ReplicaHost {
     return replicas.get(groupId);
   }
 
+  @Override
   public PeerMonitor getPeerMonitor() {
     return peerMonitor;
   }
 
+  @Override
   public Collection<RaftReplica> getReplicas() {
     return replicas.values();
   }
@@ -215,7 +216,7 @@ public final class RaftHost implements ReplicaHost {
     return targetAgreement.test(voter.nodeId());
   }
 
-  /** Starts to measure at the first call, so that loops without elected groups do not. */
+  @Override
   public int getLossPerMille() {
     if (lossMeter == null) {
       lossMeter = new LossMeter(getLoop(), timing);
@@ -223,6 +224,7 @@ public final class RaftHost implements ReplicaHost {
     return lossMeter.getLossPerMille();
   }
 
+  @Override
   public long getOtherLoopStallNanos() {
     return otherLoopStallSource.getAsLong();
   }
@@ -401,12 +403,13 @@ public final class RaftHost implements ReplicaHost {
     }
   }
 
+  @Override
   public @Nullable Connection getOpenConnection(int nodeId, int groupId) {
     Connection connection = context.cluster().getConnection(nodeId, groupId);
     return connection != null && connection.isOpen() ? connection : null;
   }
 
-  /** Sends {@code message} if a connection is open. The caller resends it if necessary. */
+  @Override
   public void sendToNode(int nodeId, int groupId, RaftMessage message) {
     Connection connection = getOpenConnection(nodeId, groupId);
     if (connection != null) {
@@ -414,10 +417,7 @@ public final class RaftHost implements ReplicaHost {
     }
   }
 
-  /**
-   * Returns the open connection for a group's appends and probes, or null. An elected group shares
-   * none, since its followers campaign when the leader's connection closes.
-   */
+  @Override
   public @Nullable Connection getAppendConnection(int nodeId, int groupId) {
     Connection connection = getOpenConnection(nodeId, groupId);
     return connection != null && GroupIds.isPartition(groupId)
@@ -456,6 +456,7 @@ public final class RaftHost implements ReplicaHost {
     return stopping;
   }
 
+  @Override
   public int getNodeId() {
     return context.identity().nodeId();
   }
@@ -464,27 +465,32 @@ public final class RaftHost implements ReplicaHost {
     return context.identity().directoryId();
   }
 
+  @Override
   public long getNowNanos() {
     return context.loop().getActiveNanos();
   }
 
+  @Override
   public EventLoop getLoop() {
     return context.loop();
   }
 
+  @Override
   public LogStore getStore() {
     return store;
   }
 
+  @Override
   public ReplicationTiming getTiming() {
     return timing;
   }
 
+  @Override
   public RaftConfig getConfig() {
     return config;
   }
 
-  public CatchUpThrottle getThrottle() {
+  CatchUpThrottle getThrottle() {
     return throttle;
   }
 }

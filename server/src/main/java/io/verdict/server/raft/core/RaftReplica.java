@@ -21,10 +21,10 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.server.raft.GroupLog;
 import io.verdict.server.raft.LogReader;
 import io.verdict.server.raft.Member;
-import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.Snapshot;
 import io.verdict.server.raft.SnapshotContent;
 import io.verdict.server.raft.StateMachine;
+import io.verdict.server.raft.context.ReplicaContext;
 import io.verdict.server.raft.transfer.LogTransfers;
 import io.verdict.server.raft.transfer.RetentionPin;
 import java.util.Arrays;
@@ -35,7 +35,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One replica: its term, and the role that it has in that term. */
-public final class RaftReplica implements Replica, GroupLog.Owner {
+public final class RaftReplica implements ReplicaContext {
   private final RaftHost host;
   private final GroupLog storage;
   private final int groupId;
@@ -69,7 +69,7 @@ public final class RaftReplica implements Replica, GroupLog.Owner {
     this.storage = storage;
     groupId = storage.getGroupId();
     retentionPin = new RetentionPin(host, this, storage);
-    transfers = new LogTransfers(host, this, storage);
+    transfers = new LogTransfers(host, this, storage, retentionPin, host.getThrottle());
   }
 
   void open(StateMachine stateMachine) {
@@ -91,10 +91,12 @@ public final class RaftReplica implements Replica, GroupLog.Owner {
     transfers.cancelSnapshotDownload();
   }
 
+  @Override
   public boolean isClosed() {
     return closed;
   }
 
+  @Override
   public ReplicaLog getReplicaLog() {
     return requireNonNull(log);
   }
@@ -107,17 +109,23 @@ public final class RaftReplica implements Replica, GroupLog.Owner {
     return transfers;
   }
 
-  /** Returns whether commits wait for {@code nodeId} to catch up, as a voter or an appointee. */
+  @Override
   public boolean isQuorumWaitingFor(int nodeId) {
     return role instanceof Leader leader
         ? leader.isQuorumWaitingFor(nodeId)
         : !(role instanceof Follower);
   }
 
-  public RetentionPin getRetentionPin() {
+  @Override
+  public void schedulePoll() {
+    host.schedulePoll(this);
+  }
+
+  RetentionPin getRetentionPin() {
     return retentionPin;
   }
 
+  @Override
   public Member getMember() {
     return new Member(host.getNodeId(), host.getDirectoryId(), getReplicaLog().getGeneration());
   }
@@ -126,7 +134,7 @@ public final class RaftReplica implements Replica, GroupLog.Owner {
     return targetIds != null ? targetIds : getReplicaLog().getMembership().getNodeIds();
   }
 
-  /** Returns the other nodes that are voters or should become voters. */
+  @Override
   public List<Integer> getPeerIds() {
     IntStream voterIds = getReplicaLog().getMembership().voters().stream().mapToInt(Member::nodeId);
     return IntStream.concat(voterIds, Arrays.stream(getTargetIds()))
@@ -294,6 +302,7 @@ public final class RaftReplica implements Replica, GroupLog.Owner {
         || selection instanceof Election;
   }
 
+  @Override
   public void onSnapshotDownloaded() {
     transfers.cancelSnapshotDownload();
     if (role instanceof Takeover takeover) {

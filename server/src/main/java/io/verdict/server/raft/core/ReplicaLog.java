@@ -11,6 +11,7 @@ import io.verdict.server.raft.Membership;
 import io.verdict.server.raft.Snapshot;
 import io.verdict.server.raft.SnapshotContent;
 import io.verdict.server.raft.StateMachine;
+import io.verdict.server.raft.context.LogContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,11 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A replica's log with its synced, committed and applied prefixes, and the membership in it. */
-public final class ReplicaLog {
+public final class ReplicaLog implements LogContext {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaLog.class);
-
-  /** The approximate encoded size of an entry without its payload. */
-  private static final int ENTRY_OVERHEAD_BYTES = 16;
 
   private final RaftHost host;
   private final RaftReplica replica;
@@ -67,42 +65,37 @@ public final class ReplicaLog {
     stateMachine.restoreSnapshot(snapshot.index(), content.state());
   }
 
-  static int getSizeBytes(LogEntry entry) {
-    return entry.payload().length + ENTRY_OVERHEAD_BYTES;
-  }
-
-  public static int getSizeBytes(List<LogEntry> entries) {
-    int sizeBytes = 0;
-    for (int i = 0; i < entries.size(); i++) {
-      sizeBytes += getSizeBytes(entries.get(i));
-    }
-    return sizeBytes;
-  }
-
+  @Override
   public StateMachine getStateMachine() {
     return stateMachine;
   }
 
+  @Override
   public long getGeneration() {
     return generation;
   }
 
+  @Override
   public long getBaseIndex() {
     return storage.getBaseIndex();
   }
 
+  @Override
   public long getLastIndex() {
     return storage.getLastIndex();
   }
 
+  @Override
   public long getTerm(long index) {
     return storage.getTerm(index);
   }
 
+  @Override
   public long getLastTerm() {
     return storage.getTerm(storage.getLastIndex());
   }
 
+  @Override
   public long getCommitIndex() {
     return commitIndex;
   }
@@ -111,10 +104,12 @@ public final class ReplicaLog {
     return syncedIndex;
   }
 
+  @Override
   public Membership getMembership() {
     return membership;
   }
 
+  @Override
   public Membership getCommittedMembership() {
     return committedMembership;
   }
@@ -123,6 +118,7 @@ public final class ReplicaLog {
     return membership.voters().contains(member) ? membership.getReplicaIds() : List.of();
   }
 
+  @Override
   public boolean isBacklogged() {
     StateMachine.ExternalState externalState = stateMachine.getExternalState();
     return host.getStore().isBacklogged()
@@ -139,7 +135,7 @@ public final class ReplicaLog {
     return order != 0 ? order : Long.compare(getLastIndex(), lastIndex);
   }
 
-  /** Returns whether this log holds an entry of a log that is known to hold all committed ones. */
+  @Override
   public boolean containsEntry(long index, long term) {
     if (index < storage.getBaseIndex()) {
       return true;
@@ -155,18 +151,19 @@ public final class ReplicaLog {
     return matches;
   }
 
-  /** Returns consecutive entries that are in memory; only a single one exceeds {@code maxBytes}. */
+  @Override
   public List<LogEntry> getCachedEntries(long firstIndex, int maxBytes) {
     long lastIndex = storage.getLastIndex();
     List<LogEntry> entries = new ArrayList<>();
     int sizeBytes = 0;
     for (long index = firstIndex; index <= lastIndex; index++) {
       LogEntry entry = storage.getCachedEntry(index);
-      if (entry == null || (index > firstIndex && sizeBytes + getSizeBytes(entry) > maxBytes)) {
+      if (entry == null
+          || (index > firstIndex && sizeBytes + LogContext.getSizeBytes(entry) > maxBytes)) {
         break;
       }
       entries.add(entry);
-      sizeBytes += getSizeBytes(entry);
+      sizeBytes += LogContext.getSizeBytes(entry);
     }
     return entries;
   }
@@ -198,7 +195,7 @@ public final class ReplicaLog {
   }
 
   private void storeEntry(long index, LogEntry entry) {
-    appendedBytes += getSizeBytes(entry);
+    appendedBytes += LogContext.getSizeBytes(entry);
     storage.append(index, entry);
     if (entry.type() == LogEntry.Type.MEMBERSHIP) {
       membership = Membership.decode(entry.payload());
@@ -257,7 +254,7 @@ public final class ReplicaLog {
     stateMachine.onMembershipCommitted();
   }
 
-  /** Commits and applies the entries up to {@code index}. */
+  @Override
   public void commitEntries(long index) {
     while (commitIndex < index && !replica.isClosed()) {
       long entryIndex = ++commitIndex;
@@ -282,6 +279,7 @@ public final class ReplicaLog {
         SnapshotContent.encode(generation, committedMembership, stateMachine.createSnapshot()));
   }
 
+  @Override
   public Snapshot exportSnapshot(Snapshot snapshot) {
     SnapshotContent content = SnapshotContent.decode(snapshot);
     byte[] state = stateMachine.exportSnapshot(content.state());
@@ -293,7 +291,7 @@ public final class ReplicaLog {
             SnapshotContent.encode(content.generation(), content.membership(), state));
   }
 
-  /** Replaces the log, which must not contain the last entry of another replica's snapshot. */
+  @Override
   public void installSnapshot(Snapshot snapshot) {
     SnapshotContent content = SnapshotContent.decode(snapshot);
     byte[] state = stateMachine.importSnapshot(content.state());

@@ -10,6 +10,7 @@ import io.verdict.protocol.message.RaftMessage.AppendResponse;
 import io.verdict.protocol.message.RaftMessage.AppendStatus;
 import io.verdict.protocol.net.Connection;
 import io.verdict.server.raft.Member;
+import io.verdict.server.raft.context.LogContext;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.agrona.collections.LongArrayQueue;
@@ -199,7 +200,7 @@ public final class Replicator {
             host.getConfig().maxMessageBytes(),
             range -> {
               reading = false;
-              onComplete.accept(range == null ? 0 : ReplicaLog.getSizeBytes(range.entries()));
+              onComplete.accept(range == null ? 0 : LogContext.getSizeBytes(range.entries()));
               if (probing || nextIndex != firstIndex) {
                 return;
               }
@@ -244,7 +245,7 @@ public final class Replicator {
                 usesReserve,
                 entries));
     if (!entries.isEmpty()) {
-      int sizeBytes = ReplicaLog.getSizeBytes(entries);
+      int sizeBytes = LogContext.getSizeBytes(entries);
       nextIndex += entries.size();
       inFlightAppends.addLong(nextIndex - 1);
       inFlightAppends.addLong(sizeBytes);

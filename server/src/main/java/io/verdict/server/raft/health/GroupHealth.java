@@ -10,9 +10,8 @@ import io.verdict.protocol.timing.ElectionTiming;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.raft.Membership;
 import io.verdict.server.raft.StateMachine;
-import io.verdict.server.raft.core.RaftHost;
-import io.verdict.server.raft.core.RaftReplica;
-import io.verdict.server.raft.core.ReplicaLog;
+import io.verdict.server.raft.context.LogContext;
+import io.verdict.server.raft.context.ReplicaContext;
 import io.verdict.server.runtime.LossMeter;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,8 +33,8 @@ public final class GroupHealth {
 
   private static final int ROUNDS_PER_REPORT = 3;
 
-  private final RaftHost host;
-  private final RaftReplica replica;
+  private final HealthContext host;
+  private final ReplicaContext replica;
   private final ElectionTiming timing;
 
   /** By node id, this node included. */
@@ -69,7 +68,7 @@ public final class GroupHealth {
     }
   }
 
-  public GroupHealth(RaftHost host, RaftReplica replica, ElectionTiming timing) {
+  public GroupHealth(HealthContext host, ReplicaContext replica, ElectionTiming timing) {
     this.host = host;
     this.replica = replica;
     this.timing = timing;
@@ -93,7 +92,7 @@ public final class GroupHealth {
   }
 
   /** Returns whether a node is slow now, which is an impairment only once it has lasted. */
-  boolean isSlow(int nodeId) {
+  public boolean isSlow(int nodeId) {
     return getNode(nodeId).slowness != null;
   }
 
@@ -101,7 +100,7 @@ public final class GroupHealth {
     return getNode(nodeId).quorumRoundTripNanos;
   }
 
-  boolean isHealthyFor(int nodeId, long durationNanos) {
+  public boolean isHealthyFor(int nodeId, long durationNanos) {
     NodeState node = getNode(nodeId);
     // When all disks stall together, one node reaches the timeout just before the others.
     return node.impairment == null
@@ -173,7 +172,7 @@ public final class GroupHealth {
   }
 
   private @Nullable Impairment findOwnStall() {
-    ReplicaLog log = replica.getReplicaLog();
+    LogContext log = replica.getReplicaLog();
     StateMachine.ExternalState externalState = log.getStateMachine().getExternalState();
     LogStore store = host.getStore();
     if (!log.isBacklogged()) {

@@ -1,7 +1,6 @@
 package io.verdict.server.raft.health;
 
 import io.verdict.protocol.timing.ElectionTiming;
-import io.verdict.server.raft.core.RaftHost;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,7 +12,7 @@ import java.util.TreeMap;
 public final class LeaderTimeout {
   private static final int MAX_GRACE_FACTOR = 4;
 
-  private final RaftHost host;
+  private final HealthContext host;
   private final ElectionTiming timing;
   private final Map<Integer, PauseHistory> peerPauses = new TreeMap<>();
   private final PauseHistory ownPauses = new PauseHistory();
@@ -22,7 +21,7 @@ public final class LeaderTimeout {
   private long graceEndNanos = Long.MIN_VALUE;
   private int graceFactor = 1;
 
-  public LeaderTimeout(RaftHost host, ElectionTiming timing) {
+  public LeaderTimeout(HealthContext host, ElectionTiming timing) {
     this.host = host;
     this.timing = timing;
 

@@ -3,7 +3,6 @@ package io.verdict.server.raft.health;
 import io.verdict.protocol.message.RaftMessage.Heartbeat;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.NodeIdentity;
-import io.verdict.server.raft.core.RaftHost;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +22,7 @@ final class LinkProbe {
   /** Any group of the remote loop. */
   int groupId;
 
-  private final RaftHost host;
+  private final HealthContext host;
   private final SampleWindow roundTrips = new SampleWindow(WINDOW_ROUND_COUNT);
   private @Nullable Connection connection;
   private @Nullable NodeIdentity measuredIdentity;
@@ -36,7 +35,7 @@ final class LinkProbe {
   private long lastRoundTripNanos;
   private long toleranceNanos;
 
-  LinkProbe(RaftHost host, int nodeId) {
+  LinkProbe(HealthContext host, int nodeId) {
     this.host = host;
     this.nodeId = nodeId;
   }

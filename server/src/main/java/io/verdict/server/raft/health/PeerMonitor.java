@@ -2,8 +2,7 @@ package io.verdict.server.raft.health;
 
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.net.Connection;
-import io.verdict.server.raft.core.RaftHost;
-import io.verdict.server.raft.core.RaftReplica;
+import io.verdict.server.raft.context.ReplicaContext;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -28,7 +27,7 @@ public final class PeerMonitor {
   /** Low enough to leave out the garbage collections of a healthy node. */
   private static final int DELAY_PERCENTILE = 97;
 
-  private final RaftHost host;
+  private final HealthContext host;
   private final SampleWindow loopDelays = new SampleWindow(DELAY_WINDOW_ROUND_COUNT);
   private final List<Runnable> listeners = new ArrayList<>();
   private final Map<Integer, Integer> loopCountsByNodeId = new HashMap<>();
@@ -41,7 +40,7 @@ public final class PeerMonitor {
   private long lastRoundNanos;
   private long lastDelayNanos;
 
-  public PeerMonitor(RaftHost host) {
+  public PeerMonitor(HealthContext host) {
     this.host = host;
     lastRoundNanos = host.getLoop().getMonotonicNanos();
     host.getLoop().scheduleRepeating(host.getTiming().getProbeIntervalNanos(), this::runRound);
@@ -169,7 +168,7 @@ public final class PeerMonitor {
   private void refreshProbes() {
     Map<Integer, Map<Integer, LinkProbe>> previous = probes;
     probes = new TreeMap<>();
-    for (RaftReplica replica : host.getReplicas()) {
+    for (ReplicaContext replica : host.getReplicas()) {
       for (int nodeId : replica.getPeerIds()) {
         int loopIndex = GroupIds.getLoopIndex(replica.getGroupId(), getLoopCount(nodeId));
         LinkProbe existing = previous.getOrDefault(nodeId, Map.of()).get(loopIndex);

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.net.EventLoop;
-import io.verdict.server.raft.core.RaftHost;
-import io.verdict.server.raft.core.RaftReplica;
+import io.verdict.server.raft.context.HostContext;
+import io.verdict.server.raft.context.ReplicaContext;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.function.BooleanSupplier;
@@ -48,7 +48,7 @@ public final class CatchUpThrottle {
    * is urgent while the group cannot commit without that node. All transactions wait for the few
    * groups of the controllers, so their urgent reads bypass the rate limit.
    */
-  public void submitRead(Read read, RaftReplica replica, int nodeId) {
+  public void submitRead(Read read, ReplicaContext replica, int nodeId) {
     QueuedRead queued = new QueuedRead(read, () -> replica.isQuorumWaitingFor(nodeId));
     queue.add(queued);
     if (!GroupIds.isPartition(replica.getGroupId())) {
@@ -64,7 +64,7 @@ public final class CatchUpThrottle {
     if (queued.isUrgent().getAsBoolean() && queue.remove(queued)) {
       queued.read().start(sizeBytes -> {});
     } else if (queue.contains(queued)) {
-      loop.schedule(RaftHost.POLL_INTERVAL_NANOS, () -> startOnceUrgent(queued));
+      loop.schedule(HostContext.POLL_INTERVAL_NANOS, () -> startOnceUrgent(queued));
     }
   }
 

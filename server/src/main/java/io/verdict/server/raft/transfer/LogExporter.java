@@ -9,9 +9,9 @@ import io.verdict.protocol.message.RaftMessage.SnapshotChunk;
 import io.verdict.protocol.net.Connection;
 import io.verdict.server.raft.Snapshot;
 import io.verdict.server.raft.StateMachine;
-import io.verdict.server.raft.core.RaftHost;
-import io.verdict.server.raft.core.RaftReplica;
-import io.verdict.server.raft.core.ReplicaLog;
+import io.verdict.server.raft.context.HostContext;
+import io.verdict.server.raft.context.LogContext;
+import io.verdict.server.raft.context.ReplicaContext;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -26,9 +26,11 @@ final class LogExporter {
   private static final int MAX_PENDING_READ_COUNT = 8;
   private static final byte[] START_CURSOR = {};
 
-  private final RaftHost host;
-  private final RaftReplica replica;
-  private final ReplicaLog log;
+  private final HostContext host;
+  private final ReplicaContext replica;
+  private final LogContext log;
+  private final RetentionPin retentionPin;
+  private final CatchUpThrottle throttle;
   private final Set<ReadKey> pendingReads = new HashSet<>();
 
   /** The snapshot that is being downloaded, kept while retention is pinned. */
@@ -39,9 +41,15 @@ final class LogExporter {
   /** Identifies a request, so that its retransmissions are not queued. */
   private record ReadKey(Connection connection, long indexOrRequestId) {}
 
-  LogExporter(RaftHost host, RaftReplica replica) {
+  LogExporter(
+      HostContext host,
+      ReplicaContext replica,
+      RetentionPin retentionPin,
+      CatchUpThrottle throttle) {
     this.host = host;
     this.replica = replica;
+    this.retentionPin = retentionPin;
+    this.throttle = throttle;
     log = replica.getReplicaLog();
   }
 
@@ -71,7 +79,7 @@ final class LogExporter {
                     maxBytes,
                     range -> {
                       onComplete.accept(
-                          range == null ? 0 : ReplicaLog.getSizeBytes(range.entries()));
+                          range == null ? 0 : LogContext.getSizeBytes(range.entries()));
                       if (range != null && !replica.isClosed() && firstIndex > log.getBaseIndex()) {
                         sendEntries(connection, firstIndex, range.entries());
                       }
@@ -93,34 +101,33 @@ final class LogExporter {
 
   private void submitRead(ReadKey key, int senderId, CatchUpThrottle.Read read) {
     // Retransmissions keep the pin while the read waits.
-    replica.getRetentionPin().renewPin();
+    retentionPin.renewPin();
     if (pendingReads.size() >= MAX_PENDING_READ_COUNT || !pendingReads.add(key)) {
       return;
     }
-    host.getThrottle()
-        .submitRead(
-            onComplete -> {
-              IntConsumer complete =
-                  sizeBytes -> {
-                    pendingReads.remove(key);
-                    onComplete.accept(sizeBytes);
-                  };
-              if (replica.isClosed() || !key.connection().isWritable()) {
-                complete.accept(0);
-              } else {
-                replica.getRetentionPin().renewPin();
-                read.start(complete);
-              }
-            },
-            replica,
-            senderId);
+    throttle.submitRead(
+        onComplete -> {
+          IntConsumer complete =
+              sizeBytes -> {
+                pendingReads.remove(key);
+                onComplete.accept(sizeBytes);
+              };
+          if (replica.isClosed() || !key.connection().isWritable()) {
+            complete.accept(0);
+          } else {
+            retentionPin.renewPin();
+            read.start(complete);
+          }
+        },
+        replica,
+        senderId);
   }
 
   void handleFetchSnapshot(Connection connection, int senderId, FetchSnapshot request) {
     // An appointee would discard its own records for this snapshot. If the group has a majority,
     // another replica is complete, or this one is appointed next. Otherwise a recovery makes it the
     // only voter.
-    if (replica.getLeader() == null
+    if (replica.getLeaderId() != host.getNodeId()
         && !log.getMembership().voters().equals(List.of(replica.getMember()))
         && log.getStateMachine().findMissingOffset() >= 0) {
       return;

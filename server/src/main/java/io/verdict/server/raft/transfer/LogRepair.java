@@ -8,8 +8,8 @@ import io.verdict.protocol.message.RaftMessage.SnapshotChunk;
 import io.verdict.server.raft.GroupLog;
 import io.verdict.server.raft.LogReader;
 import io.verdict.server.raft.Snapshot;
-import io.verdict.server.raft.core.RaftHost;
-import io.verdict.server.raft.core.RaftReplica;
+import io.verdict.server.raft.context.HostContext;
+import io.verdict.server.raft.context.ReplicaContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
 final class LogRepair {
   private static final Logger LOG = LoggerFactory.getLogger(LogRepair.class);
 
-  private final RaftHost host;
-  private final RaftReplica replica;
+  private final HostContext host;
+  private final ReplicaContext replica;
   private final GroupLog storage;
 
   /** The first range is being repaired. */
@@ -62,7 +62,7 @@ final class LogRepair {
     }
   }
 
-  LogRepair(RaftHost host, RaftReplica replica, GroupLog storage) {
+  LogRepair(HostContext host, ReplicaContext replica, GroupLog storage) {
     this.host = host;
     this.replica = replica;
     this.storage = storage;

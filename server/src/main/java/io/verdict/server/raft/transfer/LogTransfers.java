@@ -9,16 +9,18 @@ import io.verdict.protocol.message.RaftMessage.GroupMessage;
 import io.verdict.protocol.message.RaftMessage.SnapshotChunk;
 import io.verdict.protocol.net.Connection;
 import io.verdict.server.raft.GroupLog;
-import io.verdict.server.raft.core.RaftHost;
-import io.verdict.server.raft.core.RaftReplica;
+import io.verdict.server.raft.context.HostContext;
+import io.verdict.server.raft.context.ReplicaContext;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The copying of entries and snapshots to and from one replica, apart from a leader's appends. */
 public final class LogTransfers {
-  private final RaftHost host;
-  private final RaftReplica replica;
+  private final HostContext host;
+  private final ReplicaContext replica;
   private final GroupLog storage;
+  private final RetentionPin retentionPin;
+  private final CatchUpThrottle throttle;
 
   // Each exists only once it is needed, since most of a node's replicas never transfer anything.
   private @Nullable SnapshotDownload download;
@@ -29,10 +31,17 @@ public final class LogTransfers {
 
   private record BaseIndexRequest(long id, LongConsumer callback) {}
 
-  public LogTransfers(RaftHost host, RaftReplica replica, GroupLog storage) {
+  public LogTransfers(
+      HostContext host,
+      ReplicaContext replica,
+      GroupLog storage,
+      RetentionPin retentionPin,
+      CatchUpThrottle throttle) {
     this.host = host;
     this.replica = replica;
     this.storage = storage;
+    this.retentionPin = retentionPin;
+    this.throttle = throttle;
   }
 
   public void handleMessage(Connection connection, int senderId, GroupMessage message) {
@@ -69,7 +78,7 @@ public final class LogTransfers {
 
   private LogExporter getExporter() {
     if (exporter == null) {
-      exporter = new LogExporter(host, replica);
+      exporter = new LogExporter(host, replica, retentionPin, throttle);
     }
     return exporter;
   }
@@ -79,7 +88,7 @@ public final class LogTransfers {
     if (repair != null && !repair.poll(nowNanos)) {
       repair = null;
     }
-    boolean pinned = replica.getRetentionPin().poll(nowNanos);
+    boolean pinned = retentionPin.poll(nowNanos);
     if (!pinned && exporter != null) {
       exporter.releaseSnapshot();
     }
@@ -92,7 +101,7 @@ public final class LogTransfers {
   public SnapshotDownload downloadSnapshot(int sourceId) {
     if (download == null || (download.getSourceId() != sourceId && download.isStalled())) {
       download = new SnapshotDownload(host, replica, sourceId, download);
-      host.schedulePoll(replica);
+      replica.schedulePoll();
     }
     return download;
   }
@@ -113,7 +122,7 @@ public final class LogTransfers {
       repair = new LogRepair(host, replica, storage);
     }
     repair.addRange(firstIndex, lastIndex);
-    host.schedulePoll(replica);
+    replica.schedulePoll();
   }
 
   public void requestStartOffset(int leaderId, LongConsumer callback) {

@@ -12,9 +12,9 @@ import io.verdict.server.raft.Membership;
 import io.verdict.server.raft.Snapshot;
 import io.verdict.server.raft.SnapshotContent;
 import io.verdict.server.raft.StateMachine;
-import io.verdict.server.raft.core.RaftHost;
-import io.verdict.server.raft.core.RaftReplica;
-import io.verdict.server.raft.core.ReplicaLog;
+import io.verdict.server.raft.context.HostContext;
+import io.verdict.server.raft.context.LogContext;
+import io.verdict.server.raft.context.ReplicaContext;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,9 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class PrefixDownload {
   private static final byte[] NO_CURSOR = {};
 
-  private final RaftHost host;
-  private final RaftReplica replica;
-  private final ReplicaLog log;
+  private final HostContext host;
+  private final ReplicaContext replica;
+  private final LogContext log;
   private final int sourceId;
   private final long baseIndex;
   private final long firstCorruptIndex;
@@ -62,8 +62,8 @@ final class PrefixDownload {
   record Prefix(Snapshot head, List<LogEntry> entries, long omittedPayloadBytes) {}
 
   PrefixDownload(
-      RaftHost host,
-      RaftReplica replica,
+      HostContext host,
+      ReplicaContext replica,
       int sourceId,
       long firstCorruptIndex,
       long lastCorruptIndex,

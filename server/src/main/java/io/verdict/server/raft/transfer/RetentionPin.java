@@ -7,8 +7,8 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.server.raft.LogReader;
 import io.verdict.server.raft.Snapshot;
-import io.verdict.server.raft.core.RaftHost;
-import io.verdict.server.raft.core.RaftReplica;
+import io.verdict.server.raft.context.HostContext;
+import io.verdict.server.raft.context.ReplicaContext;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,15 +22,15 @@ public final class RetentionPin implements LogReader {
 
   private static final long MAX_COPY_PIN_NANOS = MINUTES.toNanos(30);
 
-  private final RaftHost host;
-  private final RaftReplica replica;
+  private final HostContext host;
+  private final ReplicaContext replica;
   private final LogReader storage;
   private boolean pinned;
   private long expiryNanos;
   private long pinStartNanos;
   private long postponedDeletionIndex = -1;
 
-  public RetentionPin(RaftHost host, RaftReplica replica, LogReader storage) {
+  public RetentionPin(HostContext host, ReplicaContext replica, LogReader storage) {
     this.host = host;
     this.replica = replica;
     this.storage = storage;
@@ -51,7 +51,7 @@ public final class RetentionPin implements LogReader {
       // The copying node may restart. Its progress is kept for as long as it took to make.
       expiryNanos += Math.min(nowNanos - pinStartNanos, MAX_COPY_PIN_NANOS);
     }
-    host.schedulePoll(replica);
+    replica.schedulePoll();
   }
 
   /** Returns whether the log is still pinned. */

@@ -10,9 +10,9 @@ import io.verdict.protocol.message.RaftMessage.SnapshotChunk;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.raft.Snapshot;
 import io.verdict.server.raft.StateMachine;
-import io.verdict.server.raft.core.RaftHost;
-import io.verdict.server.raft.core.RaftReplica;
-import io.verdict.server.raft.core.ReplicaLog;
+import io.verdict.server.raft.context.HostContext;
+import io.verdict.server.raft.context.LogContext;
+import io.verdict.server.raft.context.ReplicaContext;
 import java.io.ByteArrayOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,9 +29,9 @@ public final class SnapshotDownload {
 
   private static final long MAX_SOURCE_WAIT_NANOS = MINUTES.toNanos(2);
 
-  private final RaftHost host;
-  private final RaftReplica replica;
-  private final ReplicaLog log;
+  private final HostContext host;
+  private final ReplicaContext replica;
+  private final LogContext log;
   private final int sourceId;
   private final long startNanos;
   private final ByteArrayOutputStream snapshotData = new ByteArrayOutputStream();
@@ -50,7 +50,7 @@ public final class SnapshotDownload {
 
   /** Cancels {@code previous}, a download from another source, and takes over its progress. */
   SnapshotDownload(
-      RaftHost host, RaftReplica replica, int sourceId, @Nullable SnapshotDownload previous) {
+      HostContext host, ReplicaContext replica, int sourceId, @Nullable SnapshotDownload previous) {
     this.host = host;
     this.replica = replica;
     this.log = replica.getReplicaLog();

@@ -10,6 +10,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.raft.GroupLog;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.raft.Snapshot;
+import io.verdict.server.raft.context.LogContext;
 import io.verdict.server.raft.core.MemoryDisk.StoredLog;
 import io.verdict.testkit.simulator.Simulator;
 import java.util.ArrayDeque;
@@ -277,7 +278,7 @@ final class MemoryLogStore implements LogStore {
       for (int i = 0; i < entries.size(); i++) {
         assertThat(entries.get(i).payload()).isEqualTo(getEntry(firstIndex + i).payload());
       }
-      maxRepairBytes = Math.max(maxRepairBytes, ReplicaLog.getSizeBytes(entries));
+      maxRepairBytes = Math.max(maxRepairBytes, LogContext.getSizeBytes(entries));
       corruptFirstIndex += entries.size();
       if (corruptFirstIndex > corruptLastIndex) {
         corruptLastIndex = -1;
@@ -332,7 +333,7 @@ final class MemoryLogStore implements LogStore {
           return null;
         }
         entries.add(getEntry(index));
-        sizeBytes += ReplicaLog.getSizeBytes(getEntry(index));
+        sizeBytes += LogContext.getSizeBytes(getEntry(index));
       }
       return new EntryRange(firstIndex, entries);
     }

@@ -1,4 +1,4 @@
-package io.verdict.server.raft.health;
+package io.verdict.server.raft.core;
 
 import static io.verdict.protocol.net.NodeIdentity.NO_NODE;
 
@@ -6,19 +6,14 @@ import io.verdict.protocol.message.RaftMessage.Resign;
 import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.timing.ElectionTiming;
 import io.verdict.server.raft.Membership;
-import io.verdict.server.raft.core.Leader;
-import io.verdict.server.raft.core.PeerLink;
-import io.verdict.server.raft.core.RaftHost;
-import io.verdict.server.raft.core.RaftReplica;
-import io.verdict.server.raft.core.ReplicaLog;
-import io.verdict.server.raft.core.Replicator;
+import io.verdict.server.raft.health.GroupHealth;
 import java.util.Comparator;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Decides when the leader of an elected group stops leading, and who succeeds it. */
-public final class HandoverPolicy {
+final class HandoverPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(HandoverPolicy.class);
 
   /** A successor that is slow too keeps the group for at most this many periods of memory. */
@@ -60,8 +55,7 @@ public final class HandoverPolicy {
 
   private int repeatedImpairmentCount;
 
-  public HandoverPolicy(
-      RaftHost host, RaftReplica replica, GroupHealth health, ElectionTiming timing) {
+  HandoverPolicy(RaftHost host, RaftReplica replica, GroupHealth health, ElectionTiming timing) {
     this.host = host;
     this.replica = replica;
     this.health = health;
@@ -70,7 +64,7 @@ public final class HandoverPolicy {
     load = new GroupLoad(MAX_COOLDOWN_FACTOR * timing.getMemoryNanos(), host.getNowNanos());
   }
 
-  public void onLeadershipStart() {
+  void onLeadershipStart() {
     successorId = NO_NODE;
     hasLedWithoutSlowness = false;
     majorityContactNanos = host.getNowNanos() + timing.getCampaignTimeoutNanos();
@@ -81,7 +75,7 @@ public final class HandoverPolicy {
    * cause, and another move would not help. So a cooldown follows each such move, and is extended
    * while the successor is slow.
    */
-  public void updateCooldown(long nowNanos) {
+  void updateCooldown(long nowNanos) {
     load.recordAppendedBytes(log.getAppendedBytes(), nowNanos);
     int leaderId = replica.getLeaderId();
     if (leaderId == NO_NODE) {
@@ -114,7 +108,7 @@ public final class HandoverPolicy {
     previousLeaderId = leaderId;
   }
 
-  public void checkLeadership(Leader leader, long nowNanos) {
+  void checkLeadership(Leader leader, long nowNanos) {
     if (!host.getStore().isDiskFull()) {
       diskSpaceNanos = nowNanos;
     }
@@ -195,7 +189,7 @@ public final class HandoverPolicy {
   }
 
   /** Hands over to {@code nodeId}, or to the best follower if -1, provided that it is caught up. */
-  public void startHandover(Leader leader, int nodeId, String handoverReason) {
+  void startHandover(Leader leader, int nodeId, String handoverReason) {
     startHandover(
         leader,
         follower ->
@@ -232,7 +226,7 @@ public final class HandoverPolicy {
     }
   }
 
-  public void resign(Leader leader, int nextLeaderId, String resignReason) {
+  void resign(Leader leader, int nextLeaderId, String resignReason) {
     LOG.info(
         "Resigning: groupId={}, term={}, successorId={}, reason={}",
         replica.getGroupId(),

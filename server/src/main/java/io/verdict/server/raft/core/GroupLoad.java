@@ -1,4 +1,4 @@
-package io.verdict.server.raft.health;
+package io.verdict.server.raft.core;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 

@@ -1,0 +1,17 @@
+package io.verdict.server.raft.health;
+
+import io.verdict.server.raft.context.HostContext;
+import io.verdict.server.raft.context.ReplicaContext;
+import java.util.Collection;
+
+/** The measurements of one event loop. */
+public interface HealthContext extends HostContext {
+  Collection<? extends ReplicaContext> getReplicas();
+
+  PeerMonitor getPeerMonitor();
+
+  /** Starts to measure at the first call, so that loops without elected groups do not. */
+  int getLossPerMille();
+
+  long getOtherLoopStallNanos();
+}
