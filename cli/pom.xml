@@ -126,6 +126,7 @@
           <runOrder>reversealphabetical</runOrder>
           <environmentVariables>
             <VERDICT_SERVER_JAVA_OPTS>-Xms64m -XX:-AlwaysPreTouch</VERDICT_SERVER_JAVA_OPTS>
+            <VERDICT_WARM_UP_ENABLE>false</VERDICT_WARM_UP_ENABLE>
           </environmentVariables>
           <properties>
             <configurationParameters>jqwik.database=target/jqwik-database</configurationParameters>

@@ -3,12 +3,15 @@
 const { setTimeout } = require("node:timers/promises");
 const { Kafka, logLevel } = require(`${process.env.VERDICT_KAFKA_CLIENTS}/node/node_modules/kafkajs`);
 
-/** Returns null while a transaction is pending; unlike the consumer, the admin client does not retry. */
+/** Unlike the consumer, the admin client does not retry these errors, which the protocol defines as retriable. */
+const RETRIABLE_ERRORS = ["UNSTABLE_OFFSET_COMMIT", "NOT_COORDINATOR_FOR_GROUP", "GROUP_LOAD_IN_PROGRESS"];
+
+/** Returns null while a transaction is pending or the coordinator moves. */
 async function fetchCommittedOffset(admin, groupId, topic) {
   try {
     return (await admin.fetchOffsets({ groupId, topics: [topic] }))[0].partitions[0].offset;
   } catch (error) {
-    if (error.type !== "UNSTABLE_OFFSET_COMMIT") {
+    if (!RETRIABLE_ERRORS.includes(error.type)) {
       throw error;
     }
     return null;
