@@ -1,4 +1,5 @@
 <configuration>
+  <turboFilter class="io.verdict.cli.warmup.ScratchLogFilter"/>
   <appender name="STDERR" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <encoder>

@@ -9,6 +9,7 @@ import io.verdict.bench.report.BenchmarkReport;
 import io.verdict.bench.workload.Workload;
 import io.verdict.client.TopicDescription;
 import io.verdict.client.VerdictAdmin;
+import io.verdict.server.node.Setting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -37,7 +38,12 @@ final class DemoCommand implements Callable<Integer> {
         FreePorts.reserveRange(LocalCluster.Layout.getPortCount(CONTROLLER_COUNT, BROKER_COUNT));
     LocalCluster cluster =
         LocalCluster.createNodes(
-            directory, new LocalCluster.Layout(CONTROLLER_COUNT, BROKER_COUNT, basePort, Map.of()));
+            directory,
+            new LocalCluster.Layout(
+                CONTROLLER_COUNT,
+                BROKER_COUNT,
+                basePort,
+                Map.of(Setting.WARM_UP_ENABLE.getKey(), "false")));
     // The hook also runs after Ctrl-C.
     Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteCluster(cluster, directory)));
     printStep("Starting %d controllers and %d brokers".formatted(CONTROLLER_COUNT, BROKER_COUNT));

@@ -154,7 +154,7 @@ record LocalCluster(List<LocalNode> nodes) {
     return servers.stream().map(node -> node.config().listener().toString()).collect(joining(","));
   }
 
-  /** Starts every node that is not running, and returns when the cluster serves. */
+  /** Starts every node that is not running, and returns when the cluster serves and is warm. */
   void startCluster() throws IOException {
     List<LocalNode> stoppedNodes =
         nodes.stream().filter(node -> node.findProcess().isEmpty()).toList();
@@ -210,6 +210,11 @@ record LocalCluster(List<LocalNode> nodes) {
         if (!broker.alive()
             || new ToolRequests(admin).getNodeStatus(broker.nodeId()).incarnationId()
                 != broker.incarnationId()) {
+          return false;
+        }
+      }
+      for (LocalNode node : nodes) {
+        if (new ToolRequests(admin).getNodeStatus(node.config().nodeId()).isWarmingUp()) {
           return false;
         }
       }

@@ -1,6 +1,9 @@
 package io.verdict.cli;
 
+import io.verdict.cli.warmup.WarmUp;
+import io.verdict.server.node.NodeConfig;
 import io.verdict.server.node.ServerProcess;
+import io.verdict.server.node.Setting;
 import io.verdict.server.node.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,11 +26,18 @@ final class ServerCommand implements Callable<Integer> {
     // The JVM's caches of 30 s and 10 s would hide a node that has moved to another IP address.
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
-    ServerProcess server =
-        new ServerProcess(
-            Settings.readFile(configFile, System.getenv()),
-            configFile.toAbsolutePath().resolveSibling(""));
+    Settings settings = Settings.readFile(configFile, System.getenv());
+    Path baseDirectory = configFile.toAbsolutePath().resolveSibling("");
+    boolean isWarmUpEnabled = settings.getBoolean(Setting.WARM_UP_ENABLE);
+    ServerProcess server = new ServerProcess(settings, baseDirectory);
     Runtime.getRuntime().addShutdownHook(new Thread(server::prepareExit, "shutdown"));
+    if (isWarmUpEnabled) {
+      new WarmUp(
+              server.getNode(),
+              NodeConfig.parseSettings(settings).roles(),
+              baseDirectory.resolve(settings.getText(Setting.DATA_DIR)))
+          .runWarmUp();
+    }
     Thread.currentThread().join();
     return ExitCode.SUCCESS;
   }

@@ -1,6 +1,7 @@
 package io.verdict.protocol.message;
 
 import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.net.Address;
 import java.util.List;
@@ -31,7 +32,8 @@ public sealed interface NodeMessage extends Message {
       long cpuNanos,
       int servingGroupCount,
       int underReplicatedGroupCount,
-      long[] commitLatencyCounts)
+      long[] commitLatencyCounts,
+      @TaggedField(0) boolean isWarmingUp)
       implements NodeMessage {}
 
   /** A starting node asks what the receiver knows about the cluster and about the sender. */

@@ -87,6 +87,7 @@ public final class Node {
   private final AtomicReferenceArray<@Nullable NodeLoop> nodeLoops;
   private final AtomicInteger startedLoopCount = new AtomicInteger();
   private final CompletableFuture<List<NodeLoop>> servingLoops = new CompletableFuture<>();
+  private volatile boolean isWarmingUp;
 
   private Node(
       NodeConfig config,
@@ -149,6 +150,11 @@ public final class Node {
   /** Completes, on an event loop, when every loop serves. */
   public CompletableFuture<List<NodeLoop>> getServingLoops() {
     return servingLoops;
+  }
+
+  /** Sets what the node reports in its status. It serves either way. */
+  public void setWarmingUp(boolean isWarmingUp) {
+    this.isWarmingUp = isWarmingUp;
   }
 
   public KafkaNode getKafkaNode() {
@@ -292,7 +298,8 @@ public final class Node {
     Gateway.startGateway(context, cluster, components.broker().minRelayBrokerCount());
     acceptTunnels(context, cluster);
     LoopQueries loopQueries = new LoopQueries(context, () -> servingLoops.getNow(List.of()));
-    new NodeRequests(context, loopQueries, environment.cpuNanos()).registerHandlers();
+    new NodeRequests(context, loopQueries, environment.cpuNanos(), () -> isWarmingUp)
+        .registerHandlers();
     RollbackDetector rollbackDetector =
         new RollbackDetector(
             context, directory, positions, identityWorker, config.advertisedListener());

@@ -12,10 +12,12 @@ import io.verdict.protocol.trace.Tracer;
 import io.verdict.server.raft.core.RaftHost.LeaderCounts;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.LoopMetrics;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** Answers, on one event loop, the requests that concern all the loops of the node. */
-record NodeRequests(LoopContext context, LoopQueries loops, LongSupplier cpuNanos) {
+record NodeRequests(
+    LoopContext context, LoopQueries loops, LongSupplier cpuNanos, BooleanSupplier isWarmingUp) {
 
   void registerHandlers() {
     context.dispatcher().register(GetNodeStatus.class, this::reportStatus);
@@ -44,6 +46,7 @@ record NodeRequests(LoopContext context, LoopQueries loops, LongSupplier cpuNano
                     counts.stream().mapToInt(LeaderCounts::servingCount).sum(),
                     counts.stream().mapToInt(LeaderCounts::underReplicatedCount).sum(),
                     LatencyHistogram.sumBucketCounts(
-                        loops.getMetrics().stream().map(LoopMetrics::commitLatency).toList()))));
+                        loops.getMetrics().stream().map(LoopMetrics::commitLatency).toList()),
+                    isWarmingUp.getAsBoolean())));
   }
 }

@@ -117,6 +117,10 @@ public final class ServerProcess {
     }
   }
 
+  public Node getNode() {
+    return node;
+  }
+
   private static void serveFaultRequests(FaultInjector faults, List<NodeLoop> loops) {
     for (NodeLoop nodeLoop : loops) {
       LoopContext context = nodeLoop.context();

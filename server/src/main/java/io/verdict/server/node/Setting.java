@@ -44,6 +44,9 @@ public enum Setting {
   BROKER_RACK("", "This broker's rack. A partition's replicas are placed on different racks."),
   EVENT_LOOP_COUNT(
       "0", "The number of event loops. 0 means half the processors, rounded up, at most 8."),
+  WARM_UP_ENABLE(
+      "true",
+      "Lets a node that starts without traffic [compile its code](operations.md#the-warm-up) on scratch data."),
   TIMING_ROUND_TRIP_MS(
       Integer.toString(Timing.DEFAULT.roundTripMillis()),
       "The longest round trip of a healthy network. The protocol's timeouts derive from the three `timing` values, which must total at most 1000. Give every node the same ones."),

@@ -120,6 +120,7 @@ class ClusterSurveyTest {
   }
 
   private static NodeStatus createStatus(int nodeId, int ledGroupCount) {
-    return new NodeStatus(0, nodeId, 1, 1, 1, 0, ledGroupCount, 0, new long[0]);
+    return new NodeStatus(
+        0, nodeId, 1, 1, 1, 0, ledGroupCount, 0, new long[0], /* isWarmingUp= */ false);
   }
 }

@@ -1,0 +1,32 @@
+# A node compiles its code on a scratch cluster
+
+## Problem
+
+A new cluster that got its full load at once failed 20 to 40% of its first checkouts. Each node needs 8 to 10 CPU seconds of compilation, and runs at a fraction of its
+capacity until then. [Compiler options and an AOT cache](../experiments/jit-compilation.md) did not solve that.
+
+## Decision
+
+A node that starts without traffic runs three scratch nodes, two producers and a Kafka consumer in its own process, for 20,000 commits or 20 s.
+
+| Choice | Reason |
+|---|---|
+| Real sockets, files and RocksDB | Netty's and the JDK's code is much of what gets compiled, and substitutes would make its call sites polymorphic |
+| Only the first scratch node has the other role | A broker then spends little on the shards' replication, and a controller little on the partitions' |
+| The node serves meanwhile, and `/ready` does not wait | A quorum or a resolution must never wait for it |
+| One MiB in the node's own WAL ends it | A node that restarts into a loaded cluster needs its processors to catch up, and that traffic compiles the same code. So such a node skips the warm-up, and its leader's code stays cold until it leads |
+| Bound sockets reserve the ports | Otherwise a scratch node could connect to a port that another process had taken |
+
+## Results
+
+One controller, five brokers and the load shared three cores of a busy machine, on JDK 25. They got 3,300 checkouts/s at once for 20 s, which is the 65-node setup's rate per broker.
+The load generator was cold too. Each row is one run, and every history check passed.
+
+| Variant | Start, s | A broker's scratch commits | p50, ms | p99, ms | `UNKNOWN` | Refusals |
+|---|---|---|---|---|---|---|
+| No warm-up | 10 | | 4,710 | 11,526 | 278 | 112,819 |
+| 32 concurrent calls | 37 | 1,391 | 129 | 1,672 | 0 | 0 |
+| 128 concurrent calls, chosen | 37 | 7,582 | 85 | 1,807 | 0 | 0 |
+
+**Wrong guess:** that small batches would be needed to reach the compiler's thresholds. Even 1,391 commits gave most of the gain, so class loading and C1 matter more than C2.
+Of a broker's 16 CPU seconds, C2 took 4.7, C1 2.3, the scratch loops 3.2, and the consumer with the setup 1.4.
