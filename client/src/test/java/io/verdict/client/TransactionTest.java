@@ -136,10 +136,37 @@ class TransactionTest extends SimulatedClientFixture {
   }
 
   @Test
+  void expiredSequenceAbortsEveryPendingWriteOfItsPartition() {
+    cluster.holdFilter = message -> message instanceof BrokerMessage.Write;
+    Transaction first = beginWithValue(producer, "first");
+    CompletableFuture<Outcome> firstCommit = producer.commitTransactionAsync(first);
+    CompletableFuture<Outcome> secondCommit =
+        producer.commitTransactionAsync(beginWithValue(producer, "second"));
+    runForMillis(10);
+
+    cluster.holdFilter = message -> false;
+    cluster.errorInjector =
+        message ->
+            message instanceof BrokerMessage.Write write
+                    && write.transactionId().equals(first.state.id)
+                ? ErrorCode.SEQUENCE_EXPIRED
+                : ErrorCode.NONE;
+    cluster.deliverHeldRequests();
+
+    assertThat(awaitResult(firstCommit)).isInstanceOf(Aborted.class);
+    assertThat(awaitResult(secondCommit)).isInstanceOf(Aborted.class);
+    assertThat(awaitResult(producer.commitTransactionAsync(beginWithValue(producer, "third"))))
+        .isInstanceOf(Committed.class);
+    assertThat(cluster.getCommittedValues(0)).containsExactly("third");
+  }
+
+  @Test
   void neverCommitsAnAbandonedWriteThatIsAcknowledgedLater() {
-    cluster.holdFilter =
-        message -> message instanceof BrokerMessage.Write write && write.writeSequence() == 0;
     Transaction abandoned = beginWithValue(producer, "abandoned");
+    cluster.holdFilter =
+        message ->
+            message instanceof BrokerMessage.Write write
+                && write.transactionId().equals(abandoned.state.id);
     producer.flushTransactionAsync(abandoned);
     CompletableFuture<Outcome> abandonedCommit = producer.commitTransactionAsync(abandoned);
     CompletableFuture<Outcome> nextCommit =

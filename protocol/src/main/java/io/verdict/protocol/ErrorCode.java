@@ -33,8 +33,8 @@ public enum ErrorCode {
   /** The request would overwrite a change that may be later than its {@link RequestOrder}. */
   CONFLICT,
   /**
-   * The partition has no memory for the sequence state of another producer, so a prompt retry fails
-   * too. Wire version 3 has {@link #OVERLOADED} instead.
+   * The write's sequence is below the partition's lower bound, so the partition cannot tell whether
+   * it has the write. Wire version 3 has {@link #WRITE_REJECTED} instead.
    */
-  TOO_MANY_PRODUCERS
+  SEQUENCE_EXPIRED
 }

@@ -87,9 +87,6 @@ class LoadSimulationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "sequence state grows with producers times partitions, until writes are refused",
-      withExceptions = MissedCriterionException.class)
   void carriesManyProducersOnManyPartitions() {
     checkPlan(
         new LoadPlan(

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.Committed;
 import io.verdict.client.Outcome;
-import io.verdict.client.Unknown;
 import io.verdict.client.VerdictProducer;
 import io.verdict.server.runtime.MemoryConfig;
 import io.verdict.server.runtime.MemoryUse;
@@ -22,22 +21,22 @@ class SequenceBudgetTest {
   private int keyCount;
 
   @Test
-  void newPartitionIsRefusedAtOnceWhileTheEstablishedOneCommits() {
+  void newPartitionCommitsOnceTheIdleOneHasExpired() {
     assertThat(commitRecords("orders")).isInstanceOf(Committed.class);
-    scenario.runFor(ofSeconds(1));
+    scenario.runFor(ofSeconds(5));
 
-    assertRefused(commitRecords("orders", "audit"));
-    scenario.runFor(ofSeconds(1));
-    long endOffset = getEndOffset("orders");
-    assertRefused(commitRecords("orders", "audit"));
-    scenario.runFor(ofSeconds(1));
-    assertThat(getEndOffset("orders")).as("the repeated call wrote nothing").isEqualTo(endOffset);
-    assertThat(commitRecords("orders")).isInstanceOf(Committed.class);
+    assertThat(commitRecords("audit")).isInstanceOf(Committed.class);
   }
 
-  private static void assertRefused(Outcome outcome) {
-    assertThat(((Unknown) outcome).reason()).isEqualTo(Unknown.Reason.OVERLOADED);
-    assertThat(((Unknown) outcome).detail()).contains("TOO_MANY_PRODUCERS");
+  @Test
+  void producerContinuesAfterItsStateHasExpired() {
+    assertThat(commitRecords("orders")).isInstanceOf(Committed.class);
+    scenario.runFor(ofSeconds(5));
+
+    assertThat(commitRecords("orders"))
+        .isInstanceOfSatisfying(
+            Committed.class, committed -> assertThat(committed.attemptCount()).isOne());
+    assertThat(getEndOffset("orders")).isEqualTo(2);
   }
 
   private static Scenario startCluster() {

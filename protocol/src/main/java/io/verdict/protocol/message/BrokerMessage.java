@@ -11,7 +11,8 @@ public sealed interface BrokerMessage extends Message {
   /**
    * Appends records of one transaction to one partition.
    *
-   * @param writeSequence counts from 0 per (producer id, epoch, partition), across shards
+   * @param writeSequence ascends per producer and partition, across shards, and skips no value
+   *     while a write is pending. See {@link io.verdict.protocol.transaction.WriteSequences}
    * @param lowestPendingSequence the lowest write sequence that the client still retries on this
    *     partition; every lower one is acknowledged or abandoned
    * @param timeoutMillis the remaining transaction timeout
@@ -33,7 +34,8 @@ public sealed interface BrokerMessage extends Message {
    * its sequence, so later ones are out of order until it is resent or abandoned.
    *
    * @param baseOffset the offset of the first record; -1 for a duplicate whose original cannot be
-   *     read. It changes if the transaction is deferred
+   *     read. It changes if the transaction is deferred. With SEQUENCE_EXPIRED, it is a sequence
+   *     that the partition accepts
    */
   @Tag(2)
   record WriteResponse(int groupId, long writeSequence, ErrorCode error, long baseOffset)

@@ -32,13 +32,6 @@ public record ClientTiming(Timing base) {
     return 2 * PromiseLimits.ABORT_NANOS / 3;
   }
 
-  /**
-   * Returns for how long a producer tries no further partition of a broker that has refused one.
-   */
-  public long getNewPartitionPauseNanos() {
-    return PromiseLimits.COMMIT_NANOS;
-  }
-
   /** Returns the interval of a producer's checks of its gateways. */
   public long getGatewayCheckNanos() {
     return base.getResponseNanos() / 4;

@@ -8,6 +8,7 @@ import io.verdict.protocol.message.AuditMessage.ReadMarkers;
 import io.verdict.protocol.message.BrokerMessage.LocateWrite;
 import io.verdict.protocol.message.BrokerMessage.ProducerPing;
 import io.verdict.protocol.message.BrokerMessage.Write;
+import io.verdict.protocol.message.CoordinatorMessage.LogTime;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.message.DecisionReadMessage.DecisionReadResult;
@@ -18,6 +19,7 @@ import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.trace.Tracer;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.runtime.Worker;
@@ -32,6 +34,7 @@ import io.verdict.server.partition.transaction.TimeoutSuspender;
 import io.verdict.server.partition.transaction.TransactionMonitor;
 import io.verdict.server.partition.transaction.VoteSender;
 import io.verdict.server.partition.write.ProducerRegistry;
+import io.verdict.server.partition.write.SequenceClock;
 import io.verdict.server.partition.write.WriteHandler;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.ReplicaHost;
@@ -61,6 +64,8 @@ public final class Broker {
   /** Each update of the memory shares reads every partition of the cluster. */
   private static final long SHARE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long EXPIRATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final LoopContext loopContext;
   private final EventLoop loop;
   private final ShardSender shardSender;
@@ -82,6 +87,7 @@ public final class Broker {
   private final Set<Integer> archivingGroupIds = new TreeSet<>();
 
   private double maintenanceCredit;
+  private long nextExpirationNanos = Long.MIN_VALUE;
   private boolean isMetadataCurrent;
   private boolean areSharesOutdated;
   private long nextShareUpdateNanos = Long.MIN_VALUE;
@@ -109,6 +115,7 @@ public final class Broker {
             writeBudget,
             stateBudgets,
             producers,
+            new SequenceClock(loopContext.cluster()),
             monitor,
             deferrals,
             new CompactionQueue(loop, compactionWorker),
@@ -138,6 +145,8 @@ public final class Broker {
     dispatcher.register(PushOutcome.class, (connection, push) -> handlePush(push));
     dispatcher.register(
         ProducerStatus.class, (connection, status) -> producers.handleStatus(status));
+    dispatcher.register(
+        LogTime.class, (connection, time) -> context.sequenceClock().handleLogTime(time));
     shardSender.registerHandlers();
     new VoteSender(loopContext, shardSender, this::getPartition).registerHandlers();
     loopContext.cluster().addListener(new ClusterListener());
@@ -223,6 +232,19 @@ public final class Broker {
     }
   }
 
+  private void expireSequences(long nowNanos) {
+    if (nowNanos < nextExpirationNanos || !context.supportsVersion(Versions.V4)) {
+      return;
+    }
+    nextExpirationNanos = nowNanos + EXPIRATION_INTERVAL_NANOS;
+    for (Partition partition : maintenanceQueue) {
+      PartitionLeader leader = partition.getLeader();
+      if (leader != null) {
+        leader.expireSequences();
+      }
+    }
+  }
+
   private void runTimers() {
     long nowNanos = loop.getMonotonicNanos();
     context.producers().runTimers(nowNanos);
@@ -230,6 +252,7 @@ public final class Broker {
     context.monitor().runTimers(nowNanos);
     takeovers.runTimers(nowNanos);
     updateMemoryShares(nowNanos);
+    expireSequences(nowNanos);
     while (!leadersWithMarkers.isEmpty()) {
       leadersWithMarkers.removeFirst().flushMarkers();
     }

@@ -12,6 +12,7 @@ import io.verdict.server.partition.log.ReplicaSetBudgets;
 import io.verdict.server.partition.read.SearchQueue;
 import io.verdict.server.partition.transaction.TransactionMonitor;
 import io.verdict.server.partition.write.ProducerRegistry;
+import io.verdict.server.partition.write.SequenceClock;
 import io.verdict.server.runtime.MemoryBudget;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ public record BrokerContext(
     MemoryBudget writeBudget,
     ReplicaSetBudgets stateBudgets,
     ProducerRegistry producers,
+    SequenceClock sequenceClock,
     TransactionMonitor monitor,
     DeferralScheduler deferrals,
     CompactionQueue compactions,

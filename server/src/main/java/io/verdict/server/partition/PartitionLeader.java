@@ -19,6 +19,7 @@ import io.verdict.server.partition.write.ExpiredProducers;
 import io.verdict.server.partition.write.KeyedLog;
 import io.verdict.server.partition.write.ProducerEpoch;
 import io.verdict.server.partition.write.RequestBudget;
+import io.verdict.server.partition.write.SequenceExpiration;
 import io.verdict.server.partition.write.SequenceOwner;
 import io.verdict.server.partition.write.SequenceState;
 import io.verdict.server.partition.write.SequenceTable;
@@ -51,6 +52,7 @@ public final class PartitionLeader {
   private final Replica replica;
   private final Partition partition;
   private final PartitionState state;
+  private final SequenceExpiration sequenceExpiration;
   private final int leaderEpoch;
   private final long startNanos;
 
@@ -86,6 +88,7 @@ public final class PartitionLeader {
     this.nextOffset = state.getNextOffset();
     this.inheritedEndOffset = nextOffset;
     this.deferrals = new PartitionDeferrals(context, partition, this, state);
+    this.sequenceExpiration = new SequenceExpiration(context.sequenceClock(), context.config());
     this.locator = new WriteLocator(context, partition, this);
     this.cleaner = new PartitionCleaner(context, partition, this);
     this.expiredProducers = new ExpiredProducers(context, partition, this);
@@ -241,18 +244,26 @@ public final class PartitionLeader {
       request.refuse(ErrorCode.PRODUCER_FENCED);
     } else if (previous != null && epoch == previous.epoch()) {
       continueEpoch(request, previous);
+    } else if (previous == null && isSequenceExpired(request)) {
+      long acceptedSequence =
+          Math.max(state.getMinTimedSequence(), context.sequenceClock().getSequence());
+      request.callback().onComplete(ErrorCode.SEQUENCE_EXPIRED, acceptedSequence);
     } else if (previous == null && isSequenceTableFull(request.kind())) {
       // A stock client retries OVERLOADED, and expiration makes room for it.
       request.refuse(
           request.kind() == WriteKind.IDEMPOTENT ? ErrorCode.OVERLOADED : ErrorCode.LIMIT_EXCEEDED);
     } else if (previous == null && !partition.stateAccount.admitsNewProducer(request.kind())) {
-      request.refuse(
-          request.kind() == WriteKind.NATIVE ? ErrorCode.TOO_MANY_PRODUCERS : ErrorCode.OVERLOADED);
+      request.refuse(ErrorCode.OVERLOADED);
     } else if (request.sequence() == request.lowestPendingSequence()) {
       appendWrite(request, request.sequence(), null);
     } else {
       refuseGap(request);
     }
+  }
+
+  private boolean isSequenceExpired(WriteRequest request) {
+    return request.kind().isTimed(request.sequence())
+        && request.sequence() < state.getMinTimedSequence();
   }
 
   /**
@@ -419,6 +430,16 @@ public final class PartitionLeader {
   public void appendControlEntry(ControlEntry entry) {
     if (isActive()) {
       replica.appendEntryLazily(entry.encodeEntry());
+    }
+  }
+
+  /** Drops the sequence state of idle native producers. It needs cluster version 4. */
+  void expireSequences() {
+    ControlEntry expiration =
+        sequenceExpiration.pollEntry(
+            context.loop().getActiveNanos(), state, partition.stateAccount);
+    if (expiration != null) {
+      appendControlEntry(expiration);
     }
   }
 

@@ -96,7 +96,7 @@ public final class BrokerProcess {
     return getIncarnation().loop;
   }
 
-  long getUsedBytes(MemoryUse use) {
+  public long getUsedBytes(MemoryUse use) {
     return getIncarnation().memory.getBudget(use).getUsedBytes();
   }
 

@@ -7,7 +7,6 @@ import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.BrokerMessage.WriteResponse;
 import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.TopicMetadata;
-import io.verdict.protocol.net.Versions;
 import io.verdict.server.partition.log.StateAccount;
 import io.verdict.server.partition.write.ProducerEpoch;
 import io.verdict.server.runtime.MemoryUse;
@@ -149,15 +148,13 @@ class PartitionMemoryTest {
     int admittedCount = 0;
     for (int index = 0; index < 2 * PRODUCER_COUNT; index++) {
       ScriptedProducer newProducer = new ScriptedProducer(fixture, firstProducerId + index, 1);
-      newProducer.wireVersion = index % 2 == 0 ? Versions.V3 : Versions.V4;
       Write write = newProducer.createWrite("new");
       ErrorCode error = newProducer.sendAndWait(write).error();
       if (error == ErrorCode.NONE) {
         fixture.shard.pushOutcome(write.transactionId(), true);
         admittedCount++;
       } else {
-        assertThat(error)
-            .isEqualTo(index % 2 == 0 ? ErrorCode.OVERLOADED : ErrorCode.TOO_MANY_PRODUCERS);
+        assertThat(error).isEqualTo(ErrorCode.OVERLOADED);
       }
     }
     return admittedCount;

@@ -26,7 +26,6 @@ public final class ScriptedProducer {
   private long nextSequence;
   public String principal = Peer.ANONYMOUS;
   public int timeoutMillis = 60_000;
-  public int wireVersion = Versions.LATEST;
 
   public ScriptedProducer(BrokerFixture fixture, long producerId, int epoch) {
     this.fixture = fixture;
@@ -38,7 +37,7 @@ public final class ScriptedProducer {
   public RecordingConnection getConnection() {
     return connections.computeIfAbsent(
         fixture.getLeaderNode().getLoop(),
-        loop -> new RecordingConnection(new Peer(null, principal, 0, 1, wireVersion)));
+        loop -> new RecordingConnection(new Peer(null, principal, 0, 1, Versions.LATEST)));
   }
 
   /** Returns the next write, in a transaction of its own, with no earlier write pending. */

@@ -3,8 +3,10 @@ package io.verdict.server.partition;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.CoordinatorMessage.CheckProducer;
 import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
+import io.verdict.protocol.message.CoordinatorMessage.LogTime;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
+import io.verdict.protocol.message.CoordinatorMessage.RefreshProducer;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Peer;
@@ -47,6 +49,10 @@ public final class ScriptedShard {
     fixture.runForMillis(1);
   }
 
+  public long getLogTimeMillis() {
+    return fixture.simulator.getNowNanos() / 1_000_000;
+  }
+
   void receiveMessage(BrokerProcess sender, Message message) {
     if (!isReachable) {
       return;
@@ -60,6 +66,8 @@ public final class ScriptedShard {
           sender,
           new ProducerStatus(
               check.requestId(), check.producerId(), check.epoch(), error, Peer.ANONYMOUS));
+    } else if (message instanceof RefreshProducer refresh) {
+      connection.deliverMessage(sender, new LogTime(refresh.shard(), getLogTimeMillis()));
     } else if (message instanceof InquireOutcome inquiry) {
       inquiryCount++;
       TransactionId id = inquiry.transactionId();

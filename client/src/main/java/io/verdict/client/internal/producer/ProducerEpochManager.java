@@ -9,6 +9,7 @@ import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.protocol.transaction.WriteSequences;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
@@ -51,6 +52,7 @@ final class ProducerEpochManager {
   private long producerId = NONE;
   private int epoch = NONE;
   private boolean fenced;
+  private boolean isRefreshRequested;
   private long openRequestNanos;
   private long lastRefreshNanos;
 
@@ -138,9 +140,15 @@ final class ProducerEpochManager {
     onOpenResult.accept(response.error());
   }
 
+  /** Reads the log times soon, since their estimate may be behind. */
+  void requestRefresh() {
+    isRefreshRequested = true;
+  }
+
   void advanceTime(long nowNanos) {
     if (producerId != NONE && !fenced && checkRefreshDue(nowNanos)) {
       lastRefreshNanos = nowNanos;
+      isRefreshRequested = false;
       for (int shard = 0; shard < shardCount; shard++) {
         if (view.hadQuorumAfter(shard, interruptionNanos[shard])) {
           checkedInterruptionNanos[shard] = interruptionNanos[shard];
@@ -166,7 +174,7 @@ final class ProducerEpochManager {
               && view.hadQuorumAfter(shard, interruptionNanos[shard]);
     }
     return nowNanos - lastRefreshNanos
-        >= (hasResumed ? MIN_REFRESH_INTERVAL_NANOS : REFRESH_INTERVAL_NANOS);
+        >= (hasResumed || isRefreshRequested ? MIN_REFRESH_INTERVAL_NANOS : REFRESH_INTERVAL_NANOS);
   }
 
   void receiveLogTime(CoordinatorMessage.LogTime response) {
@@ -183,6 +191,17 @@ final class ProducerEpochManager {
       registry.logTimeEstimator.recordSample(
           response.shard(), response.logTimeMillis(), lastRefreshNanos);
     }
+  }
+
+  /**
+   * Returns the log time for a new write's sequence. The log time stops during an outage, so this
+   * extrapolates by one refresh interval at most.
+   */
+  long estimateSequenceTimeMillis(long nowNanos) {
+    int shard = WriteSequences.CLOCK_SHARD;
+    return Math.min(
+        registry.logTimeEstimator.estimateLogTimeMillis(shard, nowNanos),
+        registry.getLogTimeMillis(shard) + TimeUnit.NANOSECONDS.toMillis(REFRESH_INTERVAL_NANOS));
   }
 
   private void handleLoss() {

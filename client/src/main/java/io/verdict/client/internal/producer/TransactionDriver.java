@@ -238,6 +238,10 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
         abortTransaction(transaction, AbortReason.FENCED, detail);
         epochManager.reopenEpoch(transaction.id);
       }
+      case SEQUENCE_EXPIRED -> {
+        abortTransaction(transaction, AbortReason.WRITE_FAILED, detail);
+        epochManager.requestRefresh();
+      }
       case WRITE_REJECTED -> abortTransaction(transaction, AbortReason.WRITE_FAILED, detail);
       case NO_QUORUM -> failWrite(transaction, Unknown.Reason.NO_QUORUM, detail);
       case DISK_FULL -> failWrite(transaction, Unknown.Reason.DISK_FULL, detail);
@@ -246,11 +250,6 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
         failWrite(
             transaction, Unknown.Reason.REJECTED, MissingPermissions.describeWrite(write.topic));
       }
-      case TOO_MANY_PRODUCERS ->
-          failWrite(
-              transaction,
-              Unknown.Reason.OVERLOADED,
-              detail + "; close unused producers, or raise the brokers' heap");
       case LIMIT_EXCEEDED ->
           failWrite(
               transaction,
@@ -350,10 +349,11 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
       destinations.addCall(requireNonNull(transaction.getCommitCall()), writes);
       decisions.attachCommit(transaction, writes);
     }
+    long logTimeMillis = epochManager.estimateSequenceTimeMillis(nowNanos);
     for (Write write : writes) {
       progress.writes.add(write);
       progress.pendingWriteCount++;
-      writeSender.addWrite(write, nowNanos);
+      writeSender.addWrite(write, nowNanos, logTimeMillis);
     }
     progress.startLogTimeMillis =
         Math.min(progress.startLogTimeMillis, registry.getLogTimeMillis(transaction.id.shard()));
@@ -377,10 +377,6 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
     for (Write write : writes) {
       if (!view.hasQuorum(write.groupId)) {
         onWriteFailed(write, ErrorCode.NO_QUORUM);
-        return false;
-      }
-      if (writeSender.expectsTooManyProducers(write.groupId)) {
-        onWriteFailed(write, ErrorCode.TOO_MANY_PRODUCERS);
         return false;
       }
       if (write.groupId != previousGroupId

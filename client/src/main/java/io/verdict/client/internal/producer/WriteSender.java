@@ -10,15 +10,12 @@ import io.verdict.protocol.cluster.RetryScheduler;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.Message;
-import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
-import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.transaction.WriteSequences;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntHashSet;
-import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,19 +29,13 @@ final class WriteSender {
   private final RetryScheduler retries;
   final LeaderConnections leaders;
 
-  /**
-   * Sequences continue across producer epochs, so a late response, which names no epoch, never
-   * matches a newer write. The lowest pending sequence tells the broker where an epoch starts.
-   */
-  private final Long2LongHashMap nextSequenceByGroup = new Long2LongHashMap(-1);
-
   private final Int2ObjectHashMap<Queue> queueByGroup = new Int2ObjectHashMap<>();
 
-  /** The partitions that have answered their latest write with TOO_MANY_PRODUCERS. */
-  private final IntHashSet refusingGroupIds = new IntHashSet();
-
-  /** By leader id, until when such a response also stands for its other new partitions. */
-  private final Long2LongHashMap pauseEndNanosByLeader = new Long2LongHashMap(Long.MIN_VALUE);
+  /**
+   * Exceeds every sequence that was used, in any partition and epoch. So an idle partition needs no
+   * state here, and a late response, which names no epoch, never matches a newer write.
+   */
+  private long unusedSequence;
 
   /** Receives each write's result, at most once and never after {@link #finishWrite}. */
   interface Listener {
@@ -62,33 +53,22 @@ final class WriteSender {
     leaders = new LeaderConnections(loop, view, view.maxLeaderConnections, this::resendLostWrites);
   }
 
-  /**
-   * Returns whether a write to {@code groupId} would probably get TOO_MANY_PRODUCERS. Sending it
-   * would also open its transaction in the other partitions, and hold back their readers.
-   */
-  boolean expectsTooManyProducers(int groupId) {
-    return !pauseEndNanosByLeader.isEmpty()
-        && loop.getMonotonicNanos() < pauseEndNanosByLeader.get(getLeaderId(groupId))
-        && (!nextSequenceByGroup.containsKey(groupId) || refusingGroupIds.contains(groupId));
-  }
-
-  private int getLeaderId(int groupId) {
-    PartitionMetadata partition = view.getMetadata().getPartition(groupId);
-    return partition == null ? NodeIdentity.NO_NODE : partition.leaderId();
-  }
-
-  void addWrite(Write write, long nowNanos) {
-    refusingGroupIds.remove(write.groupId);
-    write.sequence = Math.max(nextSequenceByGroup.get(write.groupId), 0);
-    write.routeNanos = nowNanos;
-    nextSequenceByGroup.put(write.groupId, write.sequence + 1);
+  /** {@code logTimeMillis} is an estimate for {@link WriteSequences#CLOCK_SHARD}. */
+  void addWrite(Write write, long nowNanos, long logTimeMillis) {
+    // The queue's timeout includes the transfer of these bytes.
     view.addUnacknowledgedBytes(requireNonNull(write.batch).length);
     Queue queue = queueByGroup.get(write.groupId);
     if (queue == null) {
+      write.sequence = Math.max(unusedSequence, WriteSequences.fromLogTime(logTimeMillis));
       queue = new Queue(write.groupId, write.sequence);
       queueByGroup.put(write.groupId, queue);
       retries.addSentRequest(queue);
+    } else {
+      write.sequence = queue.writes.getLast().sequence + 1;
     }
+    unusedSequence = Math.max(unusedSequence, write.sequence + 1);
+    write.routeNanos = nowNanos;
+
     queue.writes.addLast(write);
     if (!queue.isBackingOff() && !queue.sendWrite(write)) {
       retries.resendAfterBackoff(queue);
@@ -146,13 +126,11 @@ final class WriteSender {
       write.transaction.lastError = error;
       queue.firstUnsentSequence = 0;
       retries.receiveRefusal(queue, error);
+    } else if (error == ErrorCode.SEQUENCE_EXPIRED) {
+      // Only a new queue can skip to a current sequence.
+      unusedSequence = Math.max(unusedSequence, response.baseOffset());
+      failWrites(queue, error);
     } else {
-      if (error == ErrorCode.TOO_MANY_PRODUCERS) {
-        refusingGroupIds.add(write.groupId);
-        pauseEndNanosByLeader.put(
-            getLeaderId(write.groupId),
-            loop.getMonotonicNanos() + view.getTiming().getNewPartitionPauseNanos());
-      }
       listener.onWriteFailed(write, error);
     }
   }
@@ -173,10 +151,14 @@ final class WriteSender {
     boolean deleted = view.getMetadata().isPartitionDeleted(groupId);
     Queue queue = queueByGroup.get(groupId);
     if (queue != null && (deleted || !view.hasQuorum(groupId))) {
-      for (Write write : List.copyOf(queue.writes)) {
-        if (write.batch != null) {
-          listener.onWriteFailed(write, deleted ? ErrorCode.UNKNOWN_TOPIC : ErrorCode.NO_QUORUM);
-        }
+      failWrites(queue, deleted ? ErrorCode.UNKNOWN_TOPIC : ErrorCode.NO_QUORUM);
+    }
+  }
+
+  private void failWrites(Queue queue, ErrorCode error) {
+    for (Write write : List.copyOf(queue.writes)) {
+      if (write.batch != null) {
+        listener.onWriteFailed(write, error);
       }
     }
   }

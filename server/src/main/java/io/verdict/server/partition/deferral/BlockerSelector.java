@@ -153,10 +153,13 @@ final class BlockerSelector {
   /** Returns whether a producer's transactions hold all its writes from the first one's on. */
   private static boolean holdAllLaterWrites(
       List<PartitionTransaction> transactions, @Nullable SequenceState sequences) {
-    long batchCount = transactions.stream().mapToLong(PartitionTransaction::getBatchCount).sum();
+    long sequenceCount = 0;
+    for (PartitionTransaction transaction : transactions) {
+      sequenceCount += transaction.getBatchCount() + transaction.skippedSequenceCount;
+    }
     PartitionTransaction first = transactions.get(0);
     return sequences != null
         && sequences.epoch() == first.id.epoch()
-        && sequences.nextSequence() == first.firstSequence + batchCount;
+        && sequences.nextSequence() == first.firstSequence + sequenceCount;
   }
 }

@@ -80,6 +80,14 @@ public sealed interface ControlEntry {
   @Tag(30)
   record MarkRecovery() implements ControlEntry {}
 
+  /**
+   * Drops the timed sequence states that end at or below {@code maxSequence}, whose last write is
+   * below {@code endOffset}, and whose producer has no transaction without a marker. It raises the
+   * partition's lower bound above them, and needs cluster version 4.
+   */
+  @Tag(31)
+  record ExpireSequences(long maxSequence, long endOffset) implements ControlEntry {}
+
   static boolean isControlEntry(byte[] payload) {
     return payload[0] == PREFIX;
   }

@@ -2,6 +2,7 @@ package io.verdict.server.partition.log;
 
 import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.compaction.CompactedLog;
@@ -84,13 +85,15 @@ public sealed interface PartitionSnapshot {
    *
    * @param nativeOffsetIds the transactions whose writes are {@link WriteKind#KEYED_NATIVE}
    * @param lastExpirationIndex the index of the latest {@link ControlEntry.ExpireProducers}, or 0
+   * @param minTimedSequence the bound that {@link ControlEntry.ExpireSequences} has raised, or 0
    */
   @Tag(4)
   record Version4(
       Version3 previous,
       List<OffsetGaps.Gap> gaps,
       List<TransactionId> nativeOffsetIds,
-      long lastExpirationIndex)
+      long lastExpirationIndex,
+      @TaggedField(1) long minTimedSequence)
       implements PartitionSnapshot {
     @Override
     public Version1 base() {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,7 @@ public final class PartitionState {
   private boolean hasExpiredProducers;
   private long lastExpirationIndex;
 
+  private long minTimedSequence;
   private boolean usesSnapshotVersion2;
 
   /**
@@ -71,6 +73,7 @@ public final class PartitionState {
     if (decoded instanceof PartitionSnapshot.Version4 version4) {
       nativeOffsetIds = Set.copyOf(version4.nativeOffsetIds());
       lastExpirationIndex = version4.lastExpirationIndex();
+      minTimedSequence = version4.minTimedSequence();
       decoded = version4.previous();
     }
     if (decoded instanceof PartitionSnapshot.Version3 version3) {
@@ -140,10 +143,13 @@ public final class PartitionState {
             .map(transaction -> transaction.id)
             .toList();
     var version3 = new PartitionSnapshot.Version3(version2, compactedLog.toStoredForm());
-    if (!storedGaps.isEmpty() || !nativeOffsetIds.isEmpty() || lastExpirationIndex > 0) {
+    if (!storedGaps.isEmpty()
+        || !nativeOffsetIds.isEmpty()
+        || lastExpirationIndex > 0
+        || minTimedSequence > 0) {
       return encodeSnapshot(
           new PartitionSnapshot.Version4(
-              version3, storedGaps, nativeOffsetIds, lastExpirationIndex));
+              version3, storedGaps, nativeOffsetIds, lastExpirationIndex, minTimedSequence));
     }
     if (compactedLog.getEndOffset() > 0) {
       return encodeSnapshot(version3);
@@ -173,9 +179,7 @@ public final class PartitionState {
       leaderEpochs.add(new EpochOffset(Math.toIntExact(term), baseOffset));
     }
     WriteKind kind = write.getKind();
-    if (kind.isSequenced()) {
-      advanceSequence(write, kind);
-    }
+    long skippedCount = kind.isSequenced() ? advanceSequence(write, kind) : 0;
     if (kind == WriteKind.MOVED) {
       moveBatch(write, term, nowNanos);
       return null;
@@ -184,7 +188,7 @@ public final class PartitionState {
       committedBatches.addBatch(write.getProducerId(), baseOffset);
     }
     PartitionTransaction opened =
-        kind.isTransactional() ? addToTransaction(write, term, nowNanos) : null;
+        kind.isTransactional() ? addToTransaction(write, skippedCount, term, nowNanos) : null;
     if (kind.isKeyed()) {
       keyedRecords.addWrite(write);
       applyStableKeyedWrites();
@@ -198,7 +202,8 @@ public final class PartitionState {
     }
   }
 
-  private void advanceSequence(WriteEntry write, WriteKind kind) {
+  /** Returns how many sequences {@code write} skips after its epoch's previous write. */
+  private long advanceSequence(WriteEntry write, WriteKind kind) {
     long producerId = write.getProducerId();
     int epoch = write.getEpoch();
     long sequence = write.getSequence();
@@ -214,18 +219,20 @@ public final class PartitionState {
     int sequenceCount = kind.getSequenceCount(write.getRecordCount());
     sequences.putState(
         producerId,
-        SequenceState.advanceState(
-            previous, epoch, sequence, sequenceCount, write.getBaseOffset()));
+        SequenceState.advanceState(previous, epoch, sequence, sequenceCount, write.getBaseOffset()),
+        kind.isTimed(sequence));
+    return previous == null || previous.epoch() != epoch ? 0 : sequence - previous.nextSequence();
   }
 
   private @Nullable PartitionTransaction addToTransaction(
-      WriteEntry write, long term, long nowNanos) {
+      WriteEntry write, long skippedCount, long term, long nowNanos) {
     TransactionId id = write.getTransactionId();
     long baseOffset = write.getBaseOffset();
     unmarkedBatchCount++;
     PartitionTransaction transaction = findTransaction(id);
     if (transaction != null) {
       transaction.addBatch(baseOffset);
+      transaction.skippedSequenceCount += skippedCount;
       transaction.sizeBytes += write.getBatchSize();
       if (transaction.status == Status.ABORTED || transaction.isDeferred()) {
         abortedBatches.addBatch(baseOffset);
@@ -238,17 +245,17 @@ public final class PartitionState {
     transaction.hasNativeOffsets = write.getKind() == WriteKind.KEYED_NATIVE;
     transaction.applyTimeout(write.getTimeoutMillis(), nowNanos);
     transaction.sizeBytes = write.getBatchSize();
+    transaction.firstSequence = write.getSequence() - skippedCount;
+    transaction.skippedSequenceCount = skippedCount;
     unmarkedTransactions.addTransaction(transaction);
-    placeTransaction(transaction, write, term, nowNanos);
+    placeTransaction(transaction, term, nowNanos);
     return transaction;
   }
 
-  private void placeTransaction(
-      PartitionTransaction transaction, WriteEntry firstWrite, long term, long nowNanos) {
+  private void placeTransaction(PartitionTransaction transaction, long term, long nowNanos) {
     transaction.placementEpoch = term;
     transaction.isDeferrableBySuccessors = false;
     transaction.placementNanos = nowNanos;
-    transaction.firstSequence = firstWrite.getSequence();
     unmarkedTransactions.appendOpen(transaction);
   }
 
@@ -277,7 +284,10 @@ public final class PartitionState {
       abortedBatches.addBatch(copy.getBaseOffset());
     } else if (deferredTransactions.remove(id) != null) {
       transaction.deferredNanos += nowNanos - transaction.deferralStartNanos;
-      placeTransaction(transaction, copy, term, nowNanos);
+      if (transaction.firstSequence == PartitionTransaction.UNKNOWN_SEQUENCE) {
+        transaction.firstSequence = copy.getSequence();
+      }
+      placeTransaction(transaction, term, nowNanos);
     }
   }
 
@@ -327,6 +337,9 @@ public final class PartitionState {
       lastExpirationIndex = expiration.index();
       SequenceTable.decodeTable(expiration.sequenceTable())
           .visitProducers((key, state) -> dropProducer(new ProducerEpoch(key, state.epoch())));
+    } else if (entry instanceof ControlEntry.ExpireSequences expiration) {
+      minTimedSequence =
+          Math.max(minTimedSequence, sequences.removeTimedStates(createExpiryFilter(expiration)));
     } else if (entry instanceof ControlEntry.DeferTransactions deferral) {
       deferral.transactionIds().forEach(id -> deferTransaction(id, nowNanos));
     }
@@ -372,6 +385,30 @@ public final class PartitionState {
       hasExpiredProducers |=
           SequenceOwner.fromKey(producer.producerId()) instanceof SequenceOwner.Idempotent;
     }
+  }
+
+  public boolean hasExpiredSequences(ControlEntry.ExpireSequences expiration) {
+    return sequences.hasTimedState(createExpiryFilter(expiration));
+  }
+
+  /** A deferral, and the search for a deferred write, need their producer's state. */
+  private SequenceTable.Filter createExpiryFilter(ControlEntry.ExpireSequences expiration) {
+    LongHashSet activeProducerIds = new LongHashSet();
+    unmarkedTransactions
+        .listTransactions()
+        .forEach(transaction -> activeProducerIds.add(transaction.id.producerId()));
+    return (producerId, nextSequence, lastBaseOffset) ->
+        nextSequence <= expiration.maxSequence()
+            && lastBaseOffset < expiration.endOffset()
+            && !activeProducerIds.contains(producerId);
+  }
+
+  /**
+   * Returns a bound above the timed sequence of every write whose producer's state was dropped. A
+   * producer without state must not write below it.
+   */
+  public long getMinTimedSequence() {
+    return minTimedSequence;
   }
 
   /** Returns whether the sequence state of an idempotent producer has ever been dropped. */

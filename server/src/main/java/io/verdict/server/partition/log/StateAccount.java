@@ -53,6 +53,11 @@ public final class StateAccount {
         && !(opensTransaction && share.transactions.isNearlyExhausted());
   }
 
+  /** Returns the fraction of the sequence budget that is in use. */
+  public double getSequenceUsage() {
+    return (double) share.sequences.getUsedBytes() / Math.max(1, share.sequences.getLimitBytes());
+  }
+
   public boolean needsProducerExpiration() {
     return share.sequences.isHalfUsed();
   }

@@ -1,5 +1,7 @@
 package io.verdict.server.partition.log;
 
+import io.verdict.protocol.transaction.WriteSequences;
+
 /** The rules that apply to a write. The ordinal is stored, so constants are only appended. */
 public enum WriteKind {
   /** Part of a native transaction. Each write takes one sequence number. */
@@ -31,6 +33,11 @@ public enum WriteKind {
 
   public boolean isSequenced() {
     return this == NATIVE || this == KAFKA_TRANSACTIONAL || this == IDEMPOTENT;
+  }
+
+  /** Returns whether the partition's lower bound applies to a write with {@code sequence}. */
+  public boolean isTimed(long sequence) {
+    return this == NATIVE && WriteSequences.isTimed(sequence);
   }
 
   public boolean isKeyed() {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A transaction that has records in a partition, and no marker yet. */
 public final class PartitionTransaction {
+  public static final long UNKNOWN_SEQUENCE = -1;
   static final int UNKNOWN_TIMEOUT = -1;
 
   public final TransactionId id;
@@ -46,8 +47,11 @@ public final class PartitionTransaction {
   /** When this replica applied that entry. */
   public long placementNanos;
 
-  /** The write sequence of that batch. */
-  public long firstSequence;
+  /** The sequence after its producer's previous write, or else that of its first write. */
+  public long firstSequence = UNKNOWN_SEQUENCE;
+
+  /** How many sequences its writes have skipped, from {@link #firstSequence} on. */
+  public long skippedSequenceCount;
 
   /** When this replica last applied its deferral, or loaded it from a snapshot. */
   public long deferralStartNanos;

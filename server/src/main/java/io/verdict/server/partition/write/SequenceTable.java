@@ -10,15 +10,30 @@ import org.jspecify.annotations.Nullable;
  * count.
  */
 public final class SequenceTable {
-  /** A slot is: producer id, epoch and length of the contiguous run, next sequence, base offset. */
+  /**
+   * A slot is: producer id; epoch, {@link #TIMED_BIT} and length of the contiguous run; next
+   * sequence; base offset.
+   */
   private static final int SLOT_LENGTH = 4;
 
   private static final int EPOCH_AND_RUN = 1;
   private static final int NEXT_SEQUENCE = 2;
   private static final int LAST_BASE_OFFSET = 3;
 
+  /** Marks a state whose last write has a timed sequence, so that it can expire. */
+  private static final long TIMED_BIT = 1L << 31;
+
+  /** The same mark in an encoded epoch, of which earlier releases read only the low 32 bits. */
+  private static final long ENCODED_TIMED_BIT = 1L << 32;
+
   private long[] slots = createSlots(0);
   private int size;
+
+  /** Selects states without creating them. */
+  @FunctionalInterface
+  public interface Filter {
+    boolean matchesState(long producerId, long nextSequence, long lastBaseOffset);
+  }
 
   /** Receives one entry. It must not modify the table. */
   @FunctionalInterface
@@ -37,7 +52,8 @@ public final class SequenceTable {
               (int) values[index + 1],
               values[index + 2],
               values[index + 2] + values[index + 3],
-              values[index + 4]));
+              values[index + 4]),
+          (values[index + 1] & ENCODED_TIMED_BIT) != 0);
     }
     return table;
   }
@@ -50,7 +66,7 @@ public final class SequenceTable {
       if (isOccupied(slot)) {
         SequenceState state = readSlot(slot);
         values[index++] = slots[slot];
-        values[index++] = state.epoch();
+        values[index++] = state.epoch() | (isTimed(slot) ? ENCODED_TIMED_BIT : 0);
         values[index++] = state.firstSequence();
         values[index++] = state.nextSequence() - state.firstSequence();
         values[index++] = state.lastBaseOffset();
@@ -73,6 +89,10 @@ public final class SequenceTable {
   }
 
   public void putState(long producerId, SequenceState state) {
+    putState(producerId, state, /* isTimed= */ false);
+  }
+
+  public void putState(long producerId, SequenceState state, boolean isTimed) {
     int slot = findSlot(producerId);
     if (!isOccupied(slot) && isOverloaded(++size)) {
       resizeSlots();
@@ -80,7 +100,8 @@ public final class SequenceTable {
     }
     long runLength = Math.min(state.nextSequence() - state.firstSequence(), Integer.MAX_VALUE);
     slots[slot] = producerId;
-    slots[slot + EPOCH_AND_RUN] = (long) state.epoch() << 32 | runLength;
+    slots[slot + EPOCH_AND_RUN] =
+        (long) state.epoch() << 32 | (isTimed ? TIMED_BIT : 0) | runLength;
     slots[slot + NEXT_SEQUENCE] = state.nextSequence();
     slots[slot + LAST_BASE_OFFSET] = state.lastBaseOffset();
   }
@@ -105,6 +126,41 @@ public final class SequenceTable {
     }
   }
 
+  public boolean hasTimedState(Filter filter) {
+    for (int slot = 0; slot < slots.length; slot += SLOT_LENGTH) {
+      if (matchesTimedState(slot, filter)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the highest next sequence among the removed states, or 0. */
+  public long removeTimedStates(Filter filter) {
+    long maxNextSequence = 0;
+    for (int slot = 0; slot < slots.length; slot += SLOT_LENGTH) {
+      if (matchesTimedState(slot, filter)) {
+        maxNextSequence = Math.max(maxNextSequence, slots[slot + NEXT_SEQUENCE]);
+        slots[slot + NEXT_SEQUENCE] = 0;
+        size--;
+      }
+    }
+    // This also repairs the probe chains.
+    resizeSlots();
+    return maxNextSequence;
+  }
+
+  private boolean matchesTimedState(int slot, Filter filter) {
+    return isOccupied(slot)
+        && isTimed(slot)
+        && filter.matchesState(
+            slots[slot], slots[slot + NEXT_SEQUENCE], slots[slot + LAST_BASE_OFFSET]);
+  }
+
+  private boolean isTimed(int slot) {
+    return (slots[slot + EPOCH_AND_RUN] & TIMED_BIT) != 0;
+  }
+
   public void visitProducers(Visitor visitor) {
     for (int slot = 0; slot < slots.length; slot += SLOT_LENGTH) {
       if (isOccupied(slot)) {
@@ -118,7 +174,7 @@ public final class SequenceTable {
     long nextSequence = slots[slot + NEXT_SEQUENCE];
     return new SequenceState(
         (int) (epochAndRun >>> 32),
-        nextSequence - (int) epochAndRun,
+        nextSequence - (epochAndRun & Integer.MAX_VALUE),
         nextSequence,
         slots[slot + LAST_BASE_OFFSET]);
   }

@@ -260,10 +260,13 @@ public final class WriteHandler {
           results.incrementCount(error);
           Tracer.recordDurableWrite(transactionId, groupId, baseOffset);
           boolean isUnknownError =
-              error == ErrorCode.TOO_MANY_PRODUCERS && !connection.supportsVersion(Versions.V4);
+              error == ErrorCode.SEQUENCE_EXPIRED && !connection.supportsVersion(Versions.V4);
           connection.send(
               new WriteResponse(
-                  groupId, sequence, isUnknownError ? ErrorCode.OVERLOADED : error, baseOffset));
+                  groupId,
+                  sequence,
+                  isUnknownError ? ErrorCode.WRITE_REJECTED : error,
+                  baseOffset));
         };
     byte[] batch = write.batch();
     WriteRequest request =

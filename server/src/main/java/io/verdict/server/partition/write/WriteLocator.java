@@ -5,6 +5,7 @@ import com.google.common.collect.ListMultimap;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.BrokerMessage.LocateWrite;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.protocol.transaction.WriteSequences;
 import io.verdict.server.partition.BrokerContext;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.PartitionLeader;
@@ -74,19 +75,37 @@ public final class WriteLocator {
     long sequence = request.writeSequence();
     SequenceState sequences = state.sequences.getState(id.producerId());
     if (sequences == null
+        && WriteSequences.isTimed(sequence)
+        && sequence < state.getMinTimedSequence()) {
+      // The state may have expired. Only a deposed leader may lack the write.
+      partition
+          .getReplica()
+          .confirmLeadership(
+              isConfirmed -> {
+                if (isConfirmed) {
+                  searchLog(id, sequence, callback);
+                } else {
+                  callback.onComplete(ErrorCode.NOT_LEADER, WriteCallback.UNKNOWN_OFFSET);
+                }
+              });
+    } else if (sequences == null
         || sequences.epoch() != id.epoch()
         || sequence < 0
         || sequence >= sequences.nextSequence()) {
       // A deposed leader may lack the write.
       callback.onComplete(ErrorCode.NOT_LEADER, WriteCallback.UNKNOWN_OFFSET);
-      return;
+    } else {
+      searchLog(id, sequence, callback);
     }
+  }
+
+  private void searchLog(TransactionId id, long sequence, WriteCallback callback) {
     partition
         .getWriteFinder()
         .findWriteOrCopy(
             new WriteFinder.Source(id.producerId(), id.epoch(), WriteKind.NATIVE),
             sequence,
-            state.getNextOffset(),
+            partition.getLogEndOffset(),
             (write, isComplete) -> {
               if (write != null
                   && write.getSequence() == sequence
