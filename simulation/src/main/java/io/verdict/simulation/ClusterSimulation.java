@@ -74,7 +74,7 @@ public final class ClusterSimulation {
   final ActiveFaults faults;
 
   final SafetyMonitor monitor;
-  private final CompactionWorkload compaction;
+  final CompactionWorkload compaction;
   private final List<SimulatedReader> readers = new ArrayList<>();
 
   /** The records of {@link Topics#TEMPORARY}, which are not part of the history. */
@@ -167,7 +167,7 @@ public final class ClusterSimulation {
     return Topics.PERMANENT.stream().allMatch(name -> cluster.getMetadata().getTopic(name) != null);
   }
 
-  private void runFaults(boolean tracesMessages) {
+  void runFaults(boolean tracesMessages) {
     FaultInjector injector = new FaultInjector(context, cluster, workload, faults);
     setInterceptor(
         (sourceHost, targetHost, message) -> {

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,6 +34,10 @@ final class CompactionWorkload {
   private static final long LARGE_VALUE_BYTES_PER_SECOND = 1 << 20;
 
   private static final double TOMBSTONE_PROBABILITY = 0.3;
+
+  /** The transactions in the order of their versions, which is the order of each key. */
+  final Map<TransactionHandle, List<ProducerRecord<byte[], byte[]>>> recordsByHandle =
+      new LinkedHashMap<>();
 
   private final RunContext context;
   private final SimulatedCluster cluster;
@@ -139,6 +144,7 @@ final class CompactionWorkload {
     }
     int version = nextVersion++;
     List<ProducerRecord<byte[], byte[]>> records = drawRecords(firstKey, version);
+    recordsByHandle.put(transaction.getHandle(), records);
     records.forEach(record -> client.sendRecord(transaction, record));
     context.handleCompletion(client.flushTransactionAsync(transaction), (unused, failure) -> {});
     Duration openDuration = context.drawDuration(0.1, 300);

@@ -19,6 +19,10 @@ public final class GroupIds {
     return groupId - 1;
   }
 
+  public static boolean isShard(int groupId) {
+    return groupId > METADATA && groupId < FIRST_PARTITION;
+  }
+
   public static boolean isPartition(int groupId) {
     return groupId >= FIRST_PARTITION;
   }

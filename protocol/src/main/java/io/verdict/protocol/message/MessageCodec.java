@@ -20,6 +20,7 @@ public final class MessageCodec {
               Map.entry(9, TunnelMessage.class),
               Map.entry(10, ProxyMessage.class),
               Map.entry(11, DecisionReadMessage.class),
+              Map.entry(12, BackupMessage.class),
               Map.entry(13, HealthMessage.class),
               Map.entry(14, TraceMessage.class),
               Map.entry(15, FaultMessage.class)));

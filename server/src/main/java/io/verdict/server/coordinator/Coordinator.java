@@ -7,6 +7,8 @@ import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.AuditMessage.ReadDecisions;
+import io.verdict.protocol.message.BackupMessage.HoldShard;
+import io.verdict.protocol.message.BackupMessage.ReleaseShard;
 import io.verdict.protocol.message.CoordinatorMessage.AbandonedDeletions;
 import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CheckProducer;
@@ -74,6 +76,7 @@ import io.verdict.server.coordinator.store.ShardMemory;
 import io.verdict.server.coordinator.store.ShardStore;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.ReplicaHost;
+import io.verdict.server.raft.StateMachine;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MessageDispatcher;
 import java.util.ArrayList;
@@ -146,6 +149,7 @@ public final class Coordinator {
     registerShardHandlers(context.dispatcher());
     registerDecisionReadHandlers(context.dispatcher());
     registerLossHandlers(context.dispatcher());
+    registerHoldHandlers(context.dispatcher());
     context.cluster().addListener(new ClusterListener(context.cluster()));
     context.loop().scheduleRepeating(TICK_INTERVAL_NANOS, () -> ownedShards.forEach(Shard::onTick));
   }
@@ -155,10 +159,29 @@ public final class Coordinator {
     return ownedShards.stream().map(Shard::getReplica).toList();
   }
 
+  /** Returns null unless this loop owns {@code shardNumber}. */
+  public StateMachine.@Nullable ExternalState findKeyStore(int shardNumber) {
+    Shard shard = getShard(shardNumber);
+    return shard == null ? null : shard.getExternalState();
+  }
+
   public KeyStoreUsage getKeyStoreUsage() {
     return ownedShards.stream()
         .map(Shard::getKeyStoreUsage)
         .reduce(KeyStoreUsage.NONE, KeyStoreUsage::addUsage);
+  }
+
+  private void registerHoldHandlers(MessageDispatcher dispatcher) {
+    dispatcher.register(
+        HoldShard.class,
+        (connection, request) ->
+            runIfLeader(
+                request.shard(), leader -> leader.log().hold.startHold(connection, request)));
+    dispatcher.register(
+        ReleaseShard.class,
+        (connection, request) ->
+            runIfLeader(
+                request.shard(), leader -> leader.log().hold.releaseHold(connection, request)));
   }
 
   private void setTargetVoters(ClusterDescription description) {

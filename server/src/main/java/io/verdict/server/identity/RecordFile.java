@@ -69,13 +69,21 @@ public record RecordFile<T>(String path, Codec<T> codec) {
     return codec.decode(body);
   }
 
-  public void writeRecord(Disk disk, T value) throws IOException {
+  public byte[] encodeRecord(T value) {
     byte[] body = codec.encode(value, Versions.LATEST);
     ByteBuffer buffer = ByteBuffer.allocate(body.length + OVERHEAD_BYTES);
-    buffer.putInt(FORMAT_VERSION).put(body).putInt(computeChecksum(buffer, buffer.position()));
+    return buffer
+        .putInt(FORMAT_VERSION)
+        .put(body)
+        .putInt(computeChecksum(buffer, buffer.position()))
+        .array();
+  }
+
+  public void writeRecord(Disk disk, T value) throws IOException {
+    ByteBuffer buffer = ByteBuffer.wrap(encodeRecord(value));
     String temporaryPath = path + ".tmp";
     try (Disk.File file = disk.openFile(temporaryPath)) {
-      file.write(buffer.flip(), 0);
+      file.write(buffer, 0);
       file.truncate(buffer.capacity());
       file.sync();
     }

@@ -13,6 +13,8 @@ import io.verdict.protocol.routing.TunnelAcceptor;
 import io.verdict.protocol.timing.NodeTiming;
 import io.verdict.runtime.KeyValueStore;
 import io.verdict.runtime.Worker;
+import io.verdict.server.backup.source.CutServer;
+import io.verdict.server.backup.source.LogServer;
 import io.verdict.server.controller.BrokerRegistration;
 import io.verdict.server.controller.Controller;
 import io.verdict.server.controller.DiscoveryHandler;
@@ -354,6 +356,11 @@ public final class Node {
             new BrokerRegistration(context, logStore, config.advertisedListener(), config.rack());
       }
     }
+    new LogServer(context, raft, coordinator, broker);
+    if (controller != null) {
+      new CutServer(context, cluster, Objects.requireNonNull(directory.getGeneration()).id());
+    }
+
     groupNode.startLoop(kafkaNode.startLoop(context, broker));
     return new NodeLoop(context, raft, controller, coordinator, broker, registration);
   }

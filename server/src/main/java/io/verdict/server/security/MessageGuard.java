@@ -20,6 +20,7 @@ import io.verdict.protocol.message.AuditMessage.DecisionStates;
 import io.verdict.protocol.message.AuditMessage.MarkerPage;
 import io.verdict.protocol.message.AuditMessage.ReadDecisions;
 import io.verdict.protocol.message.AuditMessage.ReadMarkers;
+import io.verdict.protocol.message.BackupMessage;
 import io.verdict.protocol.message.BrokerMessage.ListOpenTransactions;
 import io.verdict.protocol.message.BrokerMessage.LocateWrite;
 import io.verdict.protocol.message.BrokerMessage.OpenTransactionList;
@@ -130,6 +131,7 @@ public final class MessageGuard {
     addTransactionRules();
     addKeyRules();
     addAuditRules();
+    addBackupRules();
     addAdministrationRules();
   }
 
@@ -236,6 +238,31 @@ public final class MessageGuard {
         ReadDecisions.class,
         (principal, read) -> authorizeOnCluster(principal, READ),
         (read, error) -> new DecisionStates(read.requestId(), error, List.of(), List.of()));
+  }
+
+  /**
+   * A backup holds every record, key and SCRAM verifier. Only a principal that may alter the ACLs
+   * could read those otherwise.
+   */
+  private void addBackupRules() {
+    for (Class<? extends BackupMessage> type :
+        List.of(
+            BackupMessage.TakeCut.class,
+            BackupMessage.ReadLogs.class,
+            BackupMessage.ReadHead.class,
+            BackupMessage.ReadKeys.class)) {
+      addRule(
+          type,
+          (principal, request) -> {
+            ErrorCode error = authorizeOnCluster(principal, READ);
+            return error == ErrorCode.NONE ? authorizeOnCluster(principal, ALTER) : error;
+          },
+          (request, error) ->
+              new BackupMessage.Refusal(
+                  request.requestId(),
+                  error,
+                  "A backup needs the permissions READ and ALTER on the cluster"));
+    }
   }
 
   private void addAdministrationRules() {

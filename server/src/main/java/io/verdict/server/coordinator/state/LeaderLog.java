@@ -35,6 +35,7 @@ public final class LeaderLog {
   private static final long WALL_CLOCK_INTERVAL_MILLIS = 10_000;
 
   public final RequestBudgets budgets;
+  public final ShardHold hold;
 
   private final Replica replica;
 
@@ -78,6 +79,7 @@ public final class LeaderLog {
     this.loop = context.loop();
 
     this.lossHistory = state.getLossHistory();
+    this.hold = new ShardHold(this, replica, loop, lossHistory, this::scheduleFlush);
     this.config = config;
     this.term = replica.getTerm();
     this.startLogTimeMillis = logTimeMillis;
@@ -215,7 +217,7 @@ public final class LeaderLog {
     if (!active || !replica.isLeader() || replica.getTerm() != term) {
       return;
     }
-    while (!bufferedBatches.isEmpty()) {
+    while (!bufferedBatches.isEmpty() && !hold.isActive()) {
       appendBatch(bufferedBatches.removeFirst());
     }
     if (!unconfirmedTasks.isEmpty()) {

@@ -1,5 +1,6 @@
 package io.verdict.server.coordinator.store;
 
+import io.verdict.protocol.codec.MalformedDataException;
 import io.verdict.runtime.KeyValueStore;
 import io.verdict.server.coordinator.format.StoreSchema;
 import io.verdict.server.coordinator.format.VersionedCodec;
@@ -7,6 +8,7 @@ import io.verdict.server.raft.StateMachine;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts a shard's store into the chunks that another replica copies. Replicas may keep one key in
@@ -70,6 +72,32 @@ public final class StoreScanner {
     }
     // The first range holds the timestamps of the source's own tables, so it is always copied.
     return CURSOR_CODEC.encode(cursor.moveToRange(0, cursor.getResumedRangeIndex()));
+  }
+
+  /**
+   * Returns the cursor at which this replica continues a backup's scan, or null if {@code
+   * encodedCursor} is invalid.
+   */
+  public static byte @Nullable [] continueFullScan(
+      byte[] encodedCursor, boolean isFromOtherSource) {
+    RangeCursor cursor;
+    try {
+      cursor =
+          encodedCursor.length == 0
+              ? RangeCursor.createInitial(AppliedEntry.NONE)
+              : CURSOR_CODEC.decode(encodedCursor);
+    } catch (MalformedDataException malformed) {
+      return null;
+    }
+
+    if (!cursor.target.equals(AppliedEntry.NONE)
+        || cursor.rangeIndex < 0
+        || cursor.nextRangeIndex <= cursor.rangeIndex
+        || cursor.nextRangeIndex > RANGE_STARTS.size()) {
+      return null;
+    }
+    return CURSOR_CODEC.encode(
+        isFromOtherSource ? cursor.moveToRange(0, cursor.getResumedRangeIndex()) : cursor);
   }
 
   /** Returns how many ranges of keys a copy that resumes from a cursor would skip. */

@@ -1,0 +1,159 @@
+package io.verdict.protocol.message;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.log.LogEntry;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The cuts and the reads of an online backup, from wire version 4. See docs/backup.md. */
+public sealed interface BackupMessage extends Message {
+  long requestId();
+
+  /** Answers the request with the same id. */
+  sealed interface Response extends BackupMessage {}
+
+  /** Answers any request that has failed. */
+  @Tag(1)
+  record Refusal(long requestId, ErrorCode error, String detail) implements Response {}
+
+  /** Asks a controller for a cut that starts after this request has arrived. */
+  @Tag(2)
+  record TakeCut(long requestId) implements BackupMessage {}
+
+  /**
+   * A transaction-consistent set of log indexes, with one element per group, by ascending id.
+   *
+   * @param historyId changes with each restore, recovery and declared loss
+   * @param wallClockMillis the controller's time before the shards were held
+   */
+  @Tag(3)
+  record Cut(
+      long requestId,
+      long historyId,
+      long wallClockMillis,
+      List<Integer> controllerIds,
+      List<GroupCut> groups)
+      implements Response {}
+
+  /**
+   * One group's part of a cut. The last two indexes differ only for a partition.
+   *
+   * @param nodeId a node that has applied {@code upperIndex}
+   * @param baseIndex the state at {@code lowerIndex} needs no entry up to this index
+   * @param lowerIndex the entries up to it depend on no decision outside the cut
+   * @param upperIndex the entries up to it have all records of the commits inside the cut
+   */
+  record GroupCut(int groupId, int nodeId, long baseIndex, long lowerIndex, long upperIndex) {}
+
+  /**
+   * Makes a shard's leader postpone its appends, until {@link ReleaseShard} or the timeout. With a
+   * timeout of 0 it only answers.
+   */
+  @Tag(4)
+  record HoldShard(long requestId, int shard, long holdId, long timeoutNanos)
+      implements BackupMessage, NodeOnly {}
+
+  /** Answers {@link HoldShard}. */
+  @Tag(5)
+  record ShardHeld(long requestId) implements Response, NodeOnly {}
+
+  /** Ends a hold. It is refused if the hold has timed out. */
+  @Tag(6)
+  record ReleaseShard(long requestId, int shard, long holdId) implements BackupMessage, NodeOnly {}
+
+  /**
+   * Confirms that the log ended at the committed {@code index} throughout the hold.
+   *
+   * @param lossId the id of the shard's last loss, or 0
+   */
+  @Tag(7)
+  record ShardReleased(long requestId, long baseIndex, long index, long lossId)
+      implements Response, NodeOnly {}
+
+  /**
+   * Asks one event loop for the applied indexes of the partitions that it leads.
+   *
+   * @param awaitsDeferredCommits whether the indexes must include the copies of all deferred
+   *     transactions that have committed
+   */
+  @Tag(8)
+  record GetLogEnds(
+      long requestId, Map<Integer, Integer> minEpochsByGroupId, boolean awaitsDeferredCommits)
+      implements BackupMessage, NodeOnly {}
+
+  /** Answers {@link GetLogEnds}, without the partitions that the node cannot answer for. */
+  @Tag(9)
+  record LogEnds(long requestId, List<LogBounds> logs) implements Response, NodeOnly {}
+
+  /** The retained and applied entries of one replica. */
+  record LogBounds(int groupId, int nodeId, long baseIndex, long appliedIndex) {}
+
+  /** Asks one event loop for committed entries. */
+  @Tag(10)
+  record ReadLogs(long requestId, List<LogRange> ranges) implements BackupMessage {
+    public static final int MAX_RANGE_COUNT = 1_024;
+  }
+
+  /** The entries after {@code previousIndex}, up to {@code lastIndex}. */
+  record LogRange(int groupId, long previousIndex, long previousTerm, long lastIndex) {}
+
+  /**
+   * Answers the first ranges of {@link ReadLogs}, in their order. A page may end before its range.
+   */
+  @Tag(11)
+  record LogPages(long requestId, List<LogPage> pages) implements Response {}
+
+  /** The first entries of a range. It has none unless {@code status} is READ. */
+  record LogPage(PageStatus status, List<LogEntry> entries) {}
+
+  /** The result of reading a range. The ordinal is the wire value. */
+  enum PageStatus {
+    READ,
+    /** Retention has deleted the first entry. */
+    DELETED,
+    /** The previous entry has another term, so the log was rolled back. */
+    DIVERGED,
+    /** This node cannot read the range now. */
+    UNAVAILABLE
+  }
+
+  /**
+   * Asks a group's leader for a part of the snapshot at which a copy of its log starts.
+   *
+   * @param index that of the earlier parts; it is ignored if {@code offset} is 0
+   */
+  @Tag(12)
+  record ReadHead(long requestId, int groupId, long index, int offset) implements BackupMessage {}
+
+  /**
+   * Answers {@link ReadHead}.
+   *
+   * @param appliedIndex the snapshot lacks compacted records until the log reaches this index
+   */
+  @Tag(13)
+  record HeadPart(
+      long requestId, long index, long term, long appliedIndex, byte[] data, boolean isLast)
+      implements Response {}
+
+  /**
+   * Asks a replica of a shard that has applied {@code minIndex} for records of its key store.
+   *
+   * @param cursor empty at the start
+   * @param sourceIncarnationId the run that returned {@code cursor}
+   */
+  @Tag(14)
+  record ReadKeys(
+      long requestId, int groupId, long minIndex, byte[] cursor, long sourceIncarnationId)
+      implements BackupMessage {}
+
+  /**
+   * Answers {@link ReadKeys}. Its records may be of any entry that was committed before the answer.
+   *
+   * @param nextCursor null after the last page
+   */
+  @Tag(15)
+  record KeyPage(long requestId, long incarnationId, byte[] data, byte @Nullable [] nextCursor)
+      implements Response {}
+}

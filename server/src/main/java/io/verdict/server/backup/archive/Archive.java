@@ -1,0 +1,160 @@
+package io.verdict.server.backup.archive;
+
+import com.google.common.collect.Lists;
+import io.verdict.protocol.codec.Codec;
+import io.verdict.server.backup.archive.Manifest.DataObject;
+import io.verdict.server.identity.RecordFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and writes the objects of a backup. A chain is a full copy of a cluster, followed by its
+ * increments. Every method blocks.
+ *
+ * <p>The objects of a manifest are beside it, in {@code chains/CHAIN/NUMBER_DIVIDED_BY_1000}. An
+ * object {@code expired/CHAIN} precedes the deletion of a chain and stays, so that a partly deleted
+ * chain is never taken for a damaged one, or the reverse.
+ */
+public record Archive(ObjectStore store) {
+  private static final RecordFile<Manifest> MANIFEST_FORMAT =
+      new RecordFile<>("manifest", Codec.of(Manifest.class));
+  private static final RecordFile<Contents> DATA_FORMAT =
+      new RecordFile<>("data", Codec.of(Contents.class));
+  private static final String CHAINS = "chains";
+  private static final String EXPIRED = "expired";
+  private static final String MANIFEST_SUFFIX = ".manifest";
+  private static final int MANIFESTS_PER_DIRECTORY = 1_000;
+
+  /** A data object. Its name reveals an object that was stored in another's place. */
+  record Contents(String name, List<Piece> pieces) {}
+
+  /** Returns the chains that have not expired, in ascending order. */
+  public List<Integer> listChains() throws IOException {
+    List<Integer> chains = new ArrayList<>(listNumbers(CHAINS));
+    chains.removeAll(listNumbers(EXPIRED));
+    return chains;
+  }
+
+  /** Returns null if {@code chain} has no manifest. */
+  public @Nullable Manifest findLastManifest(int chain) throws IOException {
+    for (int directoryNumber : Lists.reverse(listNumbers(getChainDirectory(chain)))) {
+      List<String> names =
+          store.listDirectory(
+              getDirectory(new PointId(chain, (long) directoryNumber * MANIFESTS_PER_DIRECTORY)));
+      for (String name : Lists.reverse(names)) {
+        if (name.matches("\\d{12}" + Pattern.quote(MANIFEST_SUFFIX))) {
+          return readManifest(
+              new PointId(chain, Long.parseLong(name.replace(MANIFEST_SUFFIX, ""))));
+        }
+      }
+    }
+    return null;
+  }
+
+  public Manifest readManifest(PointId id) throws IOException {
+    Manifest manifest = readObject(id, getManifestPath(id), MANIFEST_FORMAT);
+    if (!manifest.id().equals(id)) {
+      throw new ArchiveException(
+          "The backup is damaged: %s is the manifest %s"
+              .formatted(getManifestPath(id), manifest.id()));
+    }
+    return manifest;
+  }
+
+  /**
+   * Returns false if another archiver has written a manifest with that id. It may be repeated after
+   * a failure.
+   */
+  public boolean writeManifest(Manifest manifest) throws IOException {
+    byte[] contents = MANIFEST_FORMAT.encodeRecord(manifest);
+    String path = getManifestPath(manifest.id());
+    store.putIfAbsent(path, contents);
+    return Arrays.equals(contents, store.getObject(path));
+  }
+
+  /**
+   * Writes an object for the manifest {@code id}. No other object may have {@code uniqueId}. It may
+   * be repeated after a failure.
+   */
+  public DataObject writePieces(PointId id, long uniqueId, List<Piece> pieces) throws IOException {
+    String name = String.format(Locale.ROOT, "%012d-%016x.data", id.number(), uniqueId);
+    byte[] contents = DATA_FORMAT.encodeRecord(new Contents(name, pieces));
+    store.putIfAbsent(getDirectory(id) + "/" + name, contents);
+    return new DataObject(
+        name,
+        contents.length,
+        pieces.get(0) instanceof Piece.Keys,
+        pieces.stream().map(Piece::groupId).distinct().toList());
+  }
+
+  public List<Piece> readPieces(PointId id, DataObject object) throws IOException {
+    String path = getDirectory(id) + "/" + object.name();
+    Contents contents = readObject(id, path, DATA_FORMAT);
+    if (!contents.name().equals(object.name())) {
+      throw new ArchiveException(
+          "The backup is damaged: %s is the object %s".formatted(path, contents.name()));
+    }
+    return contents.pieces();
+  }
+
+  public void expireChain(int chain) throws IOException {
+    store.putIfAbsent(EXPIRED + "/" + formatNumber(chain), new byte[0]);
+  }
+
+  public void deleteExpiredChains() throws IOException {
+    List<Integer> chains = new ArrayList<>(listNumbers(CHAINS));
+    chains.retainAll(listNumbers(EXPIRED));
+    for (int chain : chains) {
+      store.deleteDirectory(getChainDirectory(chain));
+    }
+  }
+
+  private <T> T readObject(PointId id, String path, RecordFile<T> format) throws IOException {
+    byte[] contents = store.getObject(path);
+    if (contents == null) {
+      throw new ArchiveException(
+          listNumbers(EXPIRED).contains(id.chain())
+              ? "The restore points of chain %d have expired".formatted(id.chain())
+              : "The backup is incomplete: %s is missing".formatted(path));
+    }
+
+    T value = format.withPath(path).decodeRecord(ByteBuffer.wrap(contents));
+    if (value == null) {
+      throw new ArchiveException(
+          "The backup is damaged: %s does not match its checksum".formatted(path));
+    }
+    return value;
+  }
+
+  private List<Integer> listNumbers(String directory) throws IOException {
+    return store.listDirectory(directory).stream()
+        .filter(name -> name.matches("\\d{6,9}"))
+        .map(Integer::valueOf)
+        .sorted()
+        .toList();
+  }
+
+  private static String getManifestPath(PointId id) {
+    return String.format(Locale.ROOT, "%s/%012d%s", getDirectory(id), id.number(), MANIFEST_SUFFIX);
+  }
+
+  private static String getDirectory(PointId id) {
+    return getChainDirectory(id.chain())
+        + "/"
+        + formatNumber(id.number() / MANIFESTS_PER_DIRECTORY);
+  }
+
+  private static String getChainDirectory(int chain) {
+    return CHAINS + "/" + formatNumber(chain);
+  }
+
+  private static String formatNumber(long number) {
+    return String.format(Locale.ROOT, "%06d", number);
+  }
+}

@@ -1,0 +1,78 @@
+package io.verdict.server.backup.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps each object in a file below {@code root}. The file system must support hard links. */
+public record DirectoryStore(Path root) implements ObjectStore {
+  @Override
+  public void putIfAbsent(String name, byte[] contents) throws IOException {
+    Path path = root.resolve(name).toAbsolutePath();
+    Path directory = requireNonNull(path.getParent());
+    createDirectory(directory);
+    // Only its owner can read a temporary file, and the objects hold records and credentials.
+    Path temporaryPath = Files.createTempFile(directory, null, null);
+    try {
+      syncPath(Files.write(temporaryPath, contents));
+      Files.createLink(path, temporaryPath);
+    } catch (FileAlreadyExistsException exists) {
+      // The caller reads the object to learn who has created it.
+    } finally {
+      Files.deleteIfExists(temporaryPath);
+    }
+    syncPath(directory);
+  }
+
+  @Override
+  public byte @Nullable [] getObject(String name) throws IOException {
+    try {
+      return Files.readAllBytes(root.resolve(name));
+    } catch (NoSuchFileException absent) {
+      return null;
+    }
+  }
+
+  @Override
+  public List<String> listDirectory(String directory) throws IOException {
+    try {
+      return MoreFiles.listFiles(root.resolve(directory)).stream()
+          .map(path -> path.getFileName().toString())
+          .sorted()
+          .toList();
+    } catch (NoSuchFileException absent) {
+      return List.of();
+    }
+  }
+
+  @Override
+  public void deleteDirectory(String directory) throws IOException {
+    if (Files.exists(root.resolve(directory))) {
+      MoreFiles.deleteRecursively(root.resolve(directory), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  private static void createDirectory(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Path parent = requireNonNull(directory.getParent());
+      createDirectory(parent);
+      Files.createDirectories(directory);
+      syncPath(parent);
+    }
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+}

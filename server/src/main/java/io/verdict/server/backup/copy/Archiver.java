@@ -1,0 +1,200 @@
+package io.verdict.server.backup.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Comparators;
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.server.backup.archive.ArchiveException;
+import io.verdict.server.backup.archive.AsyncArchive;
+import io.verdict.server.backup.archive.Manifest;
+import io.verdict.server.backup.archive.Origin;
+import io.verdict.server.backup.call.BackupException;
+import io.verdict.server.backup.call.Steps;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies a running cluster into an archive, once or continuously. It is confined to its event loop.
+ */
+public final class Archiver {
+  private static final Duration MAX_SURVEY_INTERVAL = Duration.ofMinutes(1);
+  private static final int SURVEYS_PER_RETENTION = 10;
+
+  private final EventLoop loop;
+  private final SourceCluster source;
+  private final AsyncArchive archive;
+  private final Listener listener;
+  private @Nullable Origin origin;
+  private @Nullable ChainWriter currentWriter;
+  private @Nullable ChainWriter nextWriter;
+  private CompletableFuture<Void> nextChainCopy = Steps.completeNow();
+  private CompletableFuture<?> deletion = Steps.completeNow();
+  private long nextSurveyNanos = Long.MIN_VALUE;
+  private long progressNanos;
+  private @Nullable Manifest lastPoint;
+
+  /** The result of one round. {@code missingEntryCount} omits the key stores. */
+  public record Progress(Manifest manifest, long missingEntryCount) {}
+
+  /** Is called on the event loop. */
+  public interface Listener {
+    void onProgress(Progress progress);
+
+    /** Reports a failure after which the archiver tries again. */
+    void onFailure(String detail);
+  }
+
+  public Archiver(EventLoop loop, SourceCluster source, AsyncArchive archive, Listener listener) {
+    this.loop = loop;
+    this.source = source;
+    this.archive = archive;
+    this.listener = listener;
+  }
+
+  /** Adds one restore point. It fails once it has stored nothing for {@code stallTimeout}. */
+  public CompletableFuture<Manifest> createPoint(Duration stallTimeout) {
+    lastPoint = null;
+    progressNanos = loop.getMonotonicNanos();
+    return Steps.repeatWhile(
+            () -> lastPoint == null,
+            () ->
+                runRound(null)
+                    .exceptionallyCompose(
+                        failure ->
+                            loop.getMonotonicNanos() - progressNanos < stallTimeout.toNanos()
+                                ? delayRetry(failure)
+                                : CompletableFuture.failedFuture(failure)))
+        .thenApply(unused -> requireNonNull(lastPoint));
+  }
+
+  /**
+   * Adds a restore point in each {@code interval}. It ends only with a failure that a retry would
+   * repeat.
+   */
+  public CompletableFuture<Void> runContinuously(Duration interval, @Nullable Duration retention) {
+    return Steps.repeatWhile(
+        () -> true,
+        () -> {
+          long endNanos = loop.getMonotonicNanos() + interval.toNanos();
+          lastPoint = null;
+          return runRound(retention)
+              .thenCompose(
+                  unused ->
+                      Steps.completeAfter(
+                          loop, lastPoint == null ? 0 : endNanos - loop.getMonotonicNanos()))
+              .exceptionallyCompose(this::delayRetry);
+        });
+  }
+
+  private CompletableFuture<Void> runRound(@Nullable Duration retention) {
+    if (nextChainCopy.isCompletedExceptionally()) {
+      return nextChainCopy;
+    }
+
+    return (loop.getMonotonicNanos() >= nextSurveyNanos
+            ? surveyChains(retention)
+            : Steps.completeNow())
+        .thenCompose(unused -> requireNonNull(currentWriter).runRound())
+        .thenAccept(
+            progress -> {
+              progressNanos = loop.getMonotonicNanos();
+              lastPoint = progress.manifest().isRestorable() ? progress.manifest() : null;
+              listener.onProgress(progress);
+            });
+  }
+
+  private CompletableFuture<Void> surveyChains(@Nullable Duration retention) {
+    return archive
+        .submitCall(blocking -> ChainSurvey.surveyChains(blocking, retention))
+        .thenAccept(
+            survey -> {
+              Duration interval =
+                  retention == null
+                      ? MAX_SURVEY_INTERVAL
+                      : Comparators.min(
+                          MAX_SURVEY_INTERVAL, retention.dividedBy(SURVEYS_PER_RETENTION));
+              nextSurveyNanos = loop.getMonotonicNanos() + interval.toNanos();
+              if (survey.origin() != null) {
+                checkOrigin(survey.origin());
+              }
+              if (currentWriter == null || currentWriter.chain != survey.currentChain()) {
+                currentWriter = createWriter(survey.currentChain());
+              }
+              if (survey.nextChain() == 0) {
+                nextWriter = null;
+              } else if (nextChainCopy.isDone()) {
+                startNextChain(createWriter(survey.nextChain()));
+              }
+              if (retention != null && deletion.isDone()) {
+                deleteExpiredChains();
+              }
+            });
+  }
+
+  private ChainWriter createWriter(int chain) {
+    return new ChainWriter(loop, source, archive, chain, this::checkOrigin);
+  }
+
+  /** The current chain gets its restore points meanwhile. */
+  private void startNextChain(ChainWriter writer) {
+    nextWriter = writer;
+    nextChainCopy =
+        Steps.repeatWhile(
+            () -> writer.equals(nextWriter),
+            () ->
+                writer
+                    .runRound()
+                    .thenAccept(
+                        progress -> {
+                          listener.onProgress(progress);
+                          if (progress.manifest().isRestorable()) {
+                            nextWriter = null;
+                            nextSurveyNanos = Long.MIN_VALUE;
+                          }
+                        })
+                    .exceptionallyCompose(this::delayRetry));
+  }
+
+  private void deleteExpiredChains() {
+    deletion =
+        archive
+            .submitCall(
+                blocking -> {
+                  blocking.deleteExpiredChains();
+                  return true;
+                })
+            .whenComplete(
+                (unused, failure) -> {
+                  if (failure != null) {
+                    listener.onFailure("Cannot delete an expired chain: " + failure);
+                  }
+                });
+  }
+
+  private void checkOrigin(Origin other) {
+    if (origin != null && !origin.equals(other)) {
+      throw new BackupException(
+          ErrorCode.INVALID_REQUEST,
+          origin.clusterId().equals(other.clusterId())
+              ? "The cluster was restored or recovered since this backup. Keep this backup, and use another URL"
+              : "This URL holds a backup of another cluster: the ids are %s and %s"
+                  .formatted(origin.clusterId(), other.clusterId()));
+    }
+    origin = other;
+  }
+
+  private CompletableFuture<Void> delayRetry(Throwable failure) {
+    Throwable cause = Steps.getCause(failure);
+    if (cause instanceof BackupException refusal && refusal.isRetriable()) {
+      listener.onFailure(String.valueOf(refusal.getMessage()));
+      return Steps.completeAfter(loop, source.getTiming().getRetryDelayNanos());
+    } else if (cause instanceof IOException && !(cause instanceof ArchiveException)) {
+      listener.onFailure("The store has failed: " + cause);
+      return Steps.completeAfter(loop, source.getTiming().getLeaderTimeoutNanos());
+    }
+    return CompletableFuture.failedFuture(cause);
+  }
+}

@@ -1,0 +1,102 @@
+package io.verdict.server.backup.copy;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.BackupMessage.Cut;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.server.backup.archive.AsyncArchive;
+import io.verdict.server.backup.archive.Manifest;
+import io.verdict.server.backup.archive.Origin;
+import io.verdict.server.backup.archive.PointId;
+import io.verdict.server.backup.call.BackupException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Extends one chain, by one round of copying at a time. It keeps no state that the archive lacks,
+ * so it can continue after any failure.
+ */
+final class ChainWriter {
+  final int chain;
+  private final EventLoop loop;
+  private final SourceCluster source;
+  private final AsyncArchive archive;
+  private final Consumer<Origin> originCheck;
+
+  /** Null unless the last round has written it. */
+  private @Nullable Manifest lastManifest;
+
+  ChainWriter(
+      EventLoop loop,
+      SourceCluster source,
+      AsyncArchive archive,
+      int chain,
+      Consumer<Origin> originCheck) {
+    this.loop = loop;
+    this.source = source;
+    this.archive = archive;
+    this.chain = chain;
+    this.originCheck = originCheck;
+  }
+
+  CompletableFuture<Archiver.Progress> runRound() {
+    Manifest known = lastManifest;
+    lastManifest = null;
+    CompletableFuture<Optional<Manifest>> previous =
+        known != null
+            ? completedFuture(Optional.of(known))
+            : archive.submitCall(blocking -> Optional.ofNullable(blocking.findLastManifest(chain)));
+    return previous.thenCompose(
+        manifest -> source.takeCut().thenCompose(cut -> copyCut(manifest.orElse(null), cut)));
+  }
+
+  private CompletableFuture<Archiver.Progress> copyCut(@Nullable Manifest previous, Cut cut) {
+    originCheck.accept(source.getOrigin(cut));
+    if (previous != null) {
+      originCheck.accept(previous.origin());
+    }
+
+    PointId id = new PointId(chain, previous == null ? 1 : previous.id().number() + 1);
+    CopyRound round =
+        new CopyRound(
+            loop, source, archive, cut, id, previous == null ? List.of() : previous.groups());
+    return round
+        .copyGroups()
+        .thenCompose(
+            unused -> {
+              if (round.hasDiverged()) {
+                throw new BackupException(
+                    ErrorCode.INVALID_REQUEST,
+                    "The cluster lacks entries that this backup holds, so it was rolled back. Keep this backup, and use another URL");
+              }
+
+              Manifest manifest =
+                  round.createManifest(previous == null ? Manifest.Totals.NONE : previous.totals());
+              BackupException readFailure = round.getReadFailure();
+              if (readFailure != null && manifest.objects().isEmpty()) {
+                throw readFailure;
+              }
+              return writeManifest(manifest)
+                  .thenApply(
+                      written -> new Archiver.Progress(manifest, round.countMissingEntries()));
+            });
+  }
+
+  private CompletableFuture<Void> writeManifest(Manifest manifest) {
+    return archive
+        .submitCall(blocking -> blocking.writeManifest(manifest))
+        .thenAccept(
+            isOwn -> {
+              if (!isOwn) {
+                throw new BackupException(
+                    ErrorCode.CONFLICT,
+                    "Another archiver has written the manifest " + manifest.id());
+              }
+              lastManifest = manifest;
+            });
+  }
+}

@@ -1,0 +1,125 @@
+package io.verdict.server.backup.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.cluster.ClusterClient;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.BackupMessage;
+import io.verdict.protocol.message.BackupMessage.Cut;
+import io.verdict.protocol.message.BackupMessage.Response;
+import io.verdict.protocol.message.BackupMessage.TakeCut;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.ConnectionHandler.CloseReason;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.timing.BackupTiming;
+import io.verdict.server.backup.archive.Origin;
+import io.verdict.server.backup.call.BackupCalls;
+import io.verdict.server.backup.call.BackupException;
+import io.verdict.server.backup.call.Steps;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** An archiver's connections to its cluster. It is confined to its event loop. */
+public final class SourceCluster implements AutoCloseable {
+  private final EventLoop loop;
+  private final BackupCalls calls;
+  private final ClusterClient cluster;
+
+  public SourceCluster(EventLoop loop, List<Address> bootstrapAddresses) {
+    this.loop = loop;
+    calls = new BackupCalls(loop);
+    ConnectionHandler handler =
+        new ConnectionHandler() {
+          @Override
+          public void onMessage(Connection connection, Message message) {
+            if (message instanceof Response response) {
+              calls.handleResponse(connection, response);
+            }
+          }
+
+          @Override
+          public void onClose(Connection connection, CloseReason reason, String detail) {
+            calls.handleClose(connection);
+          }
+        };
+    cluster = new ClusterClient(loop, bootstrapAddresses, handler, ClusterClient.Role.CLIENT);
+  }
+
+  @Override
+  public void close() {
+    cluster.close();
+  }
+
+  BackupTiming getTiming() {
+    return new BackupTiming(cluster.getTiming());
+  }
+
+  Origin getOrigin(Cut cut) {
+    ClusterDescription description = requireNonNull(cluster.getDescription());
+    return new Origin(description.clusterId(), description.shardCount(), cut.historyId());
+  }
+
+  CompletableFuture<Cut> takeCut() {
+    return waitUntil(() -> cluster.getLeaderId(GroupIds.METADATA) != NodeIdentity.NO_NODE)
+        .thenCompose(
+            unused -> {
+              int leaderId = cluster.getLeaderId(GroupIds.METADATA);
+              return leaderId == NodeIdentity.NO_NODE
+                  ? CompletableFuture.failedFuture(
+                      new BackupException(
+                          ErrorCode.NO_QUORUM,
+                          "No metadata leader is reachable: "
+                              + Objects.requireNonNullElse(
+                                  cluster.getLastConnectionError(), "none has answered")))
+                  : sendRequest(leaderId, GroupIds.METADATA, TakeCut::new, Cut.class);
+            });
+  }
+
+  /** Reports the index of the event loop that owns each group on {@code nodeId}. */
+  CompletableFuture<IntUnaryOperator> findLoops(int nodeId, int anyGroupId) {
+    return connectToNode(nodeId, anyGroupId)
+        .thenApply(
+            connection -> {
+              int loopCount = connection == null ? 1 : connection.getPeer().loopCount();
+              return groupId -> GroupIds.getLoopIndex(groupId, loopCount);
+            });
+  }
+
+  <T extends Response> CompletableFuture<T> sendRequest(
+      int nodeId, int groupId, LongFunction<BackupMessage> createRequest, Class<T> responseType) {
+    return connectToNode(nodeId, groupId)
+        .thenCompose(
+            connection ->
+                calls.sendRequest(
+                    connection,
+                    nodeId,
+                    getTiming().getRequestTimeoutNanos(),
+                    createRequest,
+                    responseType));
+  }
+
+  /** A client's pool returns only open connections. */
+  private CompletableFuture<@Nullable Connection> connectToNode(int nodeId, int groupId) {
+    return waitUntil(() -> cluster.getConnection(nodeId, groupId) != null)
+        .thenApply(unused -> cluster.getConnection(nodeId, groupId));
+  }
+
+  /** Also completes at a timeout. */
+  private CompletableFuture<Void> waitUntil(BooleanSupplier condition) {
+    long deadlineNanos = loop.getMonotonicNanos() + getTiming().getLeaderTimeoutNanos();
+    return Steps.repeatWhile(
+        () -> !condition.getAsBoolean() && loop.getMonotonicNanos() < deadlineNanos,
+        () -> Steps.completeAfter(loop, getTiming().getRetryDelayNanos() / 4));
+  }
+}

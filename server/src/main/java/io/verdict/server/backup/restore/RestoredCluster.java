@@ -1,0 +1,123 @@
+package io.verdict.server.backup.restore;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Ints;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.LossMessage.Generation;
+import io.verdict.protocol.message.NodeMessage.Founding;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.Versions;
+import io.verdict.runtime.Disk;
+import io.verdict.server.backup.archive.AsyncArchive;
+import io.verdict.server.backup.archive.ChainReader;
+import io.verdict.server.backup.archive.Manifest;
+import io.verdict.server.backup.archive.Origin;
+import io.verdict.server.controller.BackupMetadata;
+import io.verdict.server.identity.BackupRuns;
+import io.verdict.server.identity.DirectoryIdentity;
+import io.verdict.server.identity.GenerationFile;
+import io.verdict.server.identity.RestoreMarker;
+import io.verdict.server.raft.Member;
+import io.verdict.server.raft.Membership;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The nodes and identities of the cluster that a restore point becomes. They depend only on that
+ * point, so the nodes are restored independently. Nodes of different points, and those of the
+ * original cluster, have different generations.
+ */
+public record RestoredCluster(Manifest point, ClusterMetadata metadata) {
+  /** Reads the metadata log of {@code point}. */
+  public static CompletableFuture<RestoredCluster> readCluster(
+      AsyncArchive archive, Manifest point) {
+    BackupMetadata state = new BackupMetadata();
+    GroupImporter importer =
+        new GroupImporter(point.groups().get(0), state, /* store= */ null, /* generation= */ 0);
+    return new ChainReader(archive, point, groupId -> groupId == GroupIds.METADATA)
+        .readPieces(importer::importPiece)
+        .thenApply(unused -> new RestoredCluster(point, state.getMetadata()));
+  }
+
+  public List<Integer> listBrokerIds() {
+    return metadata.getBrokers().stream().map(BrokerMetadata::nodeId).sorted().toList();
+  }
+
+  List<Integer> listHostIds(int groupId) {
+    return GroupIds.isPartition(groupId)
+        ? Ints.asList(requireNonNull(metadata.getPartition(groupId)).replicaNodeIds())
+        : point.controllerIds();
+  }
+
+  /** Every replica gets the same entries, so any membership is safe. */
+  Membership createMembership(int groupId) {
+    return new Membership(
+        listHostIds(groupId).stream()
+            .map(nodeId -> new Member(nodeId, getDirectoryId(nodeId), getGenerationId()))
+            .toList(),
+        List.of());
+  }
+
+  long getDirectoryId(int nodeId) {
+    return deriveId(nodeId);
+  }
+
+  /** Returns the id of the cluster's generation, which is also the generation of each member. */
+  long getGenerationId() {
+    return deriveId(NodeIdentity.NO_NODE);
+  }
+
+  /**
+   * Completes a directory that has its logs. A node ignores logs without an identity, so that is
+   * written last. It blocks.
+   */
+  void writeIdentity(Disk disk, int nodeId) throws IOException {
+    Map<Integer, Long> lastTerms = new TreeMap<>();
+    if (point.controllerIds().contains(nodeId)) {
+      point.groups().stream()
+          .filter(copy -> !GroupIds.isPartition(copy.groupId()))
+          .forEach(copy -> lastTerms.put(copy.groupId(), copy.endTerm()));
+    }
+    RestoreMarker.FILE.writeRecord(
+        disk,
+        new RestoreMarker(
+            getDirectoryId(nodeId), point.totals().pointMillis(), lastTerms, Versions.V4));
+    // The original cluster may still run at the registered addresses.
+    BackupRuns.FILE.writeRecord(
+        disk,
+        new BackupRuns(metadata.getBrokers().stream().map(BrokerMetadata::incarnationId).toList()));
+    // Without ancestors, the restore of a trial cannot halt a node of the original cluster.
+    GenerationFile.FILE.writeRecord(disk, new Generation(getGenerationId(), List.of(), List.of()));
+
+    Origin origin = point.origin();
+    Founding founding =
+        new Founding(
+            origin.clusterId(),
+            origin.shardCount(),
+            createMembership(GroupIds.METADATA).getReplicaIds());
+    DirectoryIdentity.FILE.writeRecord(
+        disk,
+        new DirectoryIdentity(
+            nodeId, getDirectoryId(nodeId), founding, Map.of(), /* suspect= */ false));
+  }
+
+  private long deriveId(int nodeId) {
+    long hash =
+        Hashing.sha256()
+            .newHasher()
+            .putUnencodedChars(point.origin().clusterId() + " " + point.id())
+            .putLong(point.origin().historyId())
+            .putLong(point.totals().pointMillis())
+            .putInt(nodeId)
+            .hash()
+            .asLong();
+    return hash >>> 1 | 1;
+  }
+}

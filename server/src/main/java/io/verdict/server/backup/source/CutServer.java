@@ -1,0 +1,121 @@
+package io.verdict.server.backup.source;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.cluster.ClusterClient;
+import io.verdict.protocol.message.BackupMessage.Cut;
+import io.verdict.protocol.message.BackupMessage.LogEnds;
+import io.verdict.protocol.message.BackupMessage.Refusal;
+import io.verdict.protocol.message.BackupMessage.ShardHeld;
+import io.verdict.protocol.message.BackupMessage.ShardReleased;
+import io.verdict.protocol.message.BackupMessage.TakeCut;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.timing.BackupTiming;
+import io.verdict.server.backup.call.BackupCalls;
+import io.verdict.server.backup.call.BackupException;
+import io.verdict.server.backup.call.Steps;
+import io.verdict.server.runtime.HandlerFailures;
+import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MessageDispatcher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+
+/** Takes cuts for archivers, one at a time, on a controller's first event loop. */
+public final class CutServer {
+  private static final int MAX_WAITING_COUNT = 16;
+
+  private final EventLoop loop;
+  private final ClusterClient cluster;
+  private final BackupCalls calls;
+  private final long generationId;
+  private List<WaitingRequest> waitingRequests = new ArrayList<>();
+  private boolean isBusy;
+
+  private record WaitingRequest(Connection connection, long requestId) {}
+
+  public CutServer(LoopContext context, ClusterClient cluster, long generationId) {
+    loop = context.loop();
+    this.cluster = cluster;
+    this.generationId = generationId;
+    calls = new BackupCalls(loop);
+    MessageDispatcher dispatcher = context.dispatcher();
+    dispatcher.register(TakeCut.class, this::handleRequest);
+    dispatcher.register(ShardHeld.class, calls::handleResponse);
+    dispatcher.register(ShardReleased.class, calls::handleResponse);
+    dispatcher.register(LogEnds.class, calls::handleResponse);
+    dispatcher.register(Refusal.class, calls::handleResponse);
+    dispatcher.addCloseListener((connection, reason) -> calls.handleClose(connection));
+  }
+
+  private void handleRequest(Connection connection, TakeCut request) {
+    int version = cluster.getMetadata().getClusterVersion();
+    if (!cluster.isMetadataCaughtUp() || waitingRequests.size() >= MAX_WAITING_COUNT) {
+      connection.send(
+          new Refusal(
+              request.requestId(),
+              ErrorCode.OVERLOADED,
+              "The controller is starting, or has too many requests for cuts"));
+    } else if (version < Versions.V4) {
+      connection.send(
+          new Refusal(
+              request.requestId(),
+              ErrorCode.INVALID_REQUEST,
+              "An online backup needs cluster version 4, but the cluster has version " + version));
+    } else {
+      waitingRequests.add(new WaitingRequest(connection, request.requestId()));
+      startNextCut();
+    }
+  }
+
+  private void startNextCut() {
+    if (isBusy || waitingRequests.isEmpty()) {
+      return;
+    }
+
+    isBusy = true;
+    List<WaitingRequest> requests = waitingRequests;
+    waitingRequests = new ArrayList<>();
+    CutTaker taker = new CutTaker(loop, cluster, calls);
+    var unused =
+        taker
+            .takeCut(generationId)
+            .whenComplete(
+                (cut, failure) -> {
+                  // Outside a future, a broken invariant halts the node.
+                  loop.execute(
+                      () ->
+                          requests.forEach(
+                              request ->
+                                  request
+                                      .connection()
+                                      .send(
+                                          failure == null
+                                              ? new Cut(
+                                                  request.requestId(),
+                                                  cut.historyId(),
+                                                  cut.wallClockMillis(),
+                                                  cut.controllerIds(),
+                                                  cut.groups())
+                                              : createRefusal(request, failure))));
+                  loop.schedule(
+                      new BackupTiming(cluster.getTiming())
+                          .getHoldIntervalNanos(taker.getHoldNanos()),
+                      () -> {
+                        isBusy = false;
+                        startNextCut();
+                      });
+                });
+  }
+
+  private static Refusal createRefusal(WaitingRequest request, Throwable failure) {
+    if (Steps.getCause(failure) instanceof BackupException refusal) {
+      return new Refusal(
+          request.requestId(), refusal.getError(), String.valueOf(refusal.getMessage()));
+    }
+
+    HandlerFailures.reportFailure(new CompletionException(failure));
+    return new Refusal(request.requestId(), ErrorCode.TIMED_OUT, failure.toString());
+  }
+}
