@@ -3,16 +3,18 @@ package benchmarks.libraries;
 import io.verdict.client.Committed;
 import io.verdict.client.OutcomeProducer;
 import io.verdict.client.VerdictProducer;
+import io.verdict.client.consumer.AsyncRecordHandler;
 import io.verdict.client.consumer.AtMostOnceConsumer;
 import io.verdict.client.consumer.ReconciliationCause;
-import io.verdict.client.consumer.RecordHandler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -27,10 +29,11 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
- * Commits checkouts at a fixed rate, and charges them by counting. Latencies start at an order's
- * intended arrival. It needs a new cluster, and fails unless every order is charged exactly once.
+ * Commits checkouts at a fixed rate, and charges them through a gateway that takes 200 ms, and 3 s
+ * for one call in 1,000. Latencies start at an order's intended arrival. It needs a new cluster,
+ * and fails unless every order is charged exactly once.
  */
-public final class ChargeBenchmark implements RecordHandler<String, String> {
+public final class ChargeBenchmark implements AsyncRecordHandler<String, String> {
   private static final int PRODUCER_COUNT = 8;
   private static final int CONSUMER_COUNT = 8;
   private static final String VALUE = "x".repeat(256);
@@ -44,6 +47,7 @@ public final class ChargeBenchmark implements RecordHandler<String, String> {
   private final int warmupCount;
   private final AtomicIntegerArray chargeCounts;
   private final CountDownLatch unchargedCount;
+  private final AtomicInteger measuredChargeCount = new AtomicInteger();
   private final Histogram commitLatencies = new ConcurrentHistogram(2);
   private final Histogram chargeLatencies = new ConcurrentHistogram(2);
   private final long startNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(8);
@@ -70,15 +74,26 @@ public final class ChargeBenchmark implements RecordHandler<String, String> {
   }
 
   @Override
-  public void processRecord(ConsumerRecord<String, String> order) {
+  public CompletableFuture<Void> processRecord(ConsumerRecord<String, String> order) {
     int orderId = Integer.parseInt(order.key());
     chargeCounts.incrementAndGet(orderId);
-    recordLatency(chargeLatencies, orderId);
-    unchargedCount.countDown();
+    long latencyMillis = ThreadLocalRandom.current().nextInt(1_000) == 0 ? 3_000 : 200;
+    return new CompletableFuture<Boolean>()
+        .completeOnTimeout(true, latencyMillis, TimeUnit.MILLISECONDS)
+        .thenRun(
+            () -> {
+              recordLatency(chargeLatencies, orderId);
+              long sinceWarmupNanos = System.nanoTime() - getArrivalNanos(warmupCount);
+              if (sinceWarmupNanos >= 0 && sinceWarmupNanos < TimeUnit.SECONDS.toNanos(seconds)) {
+                measuredChargeCount.incrementAndGet();
+              }
+              unchargedCount.countDown();
+            });
   }
 
   @Override
-  public void reconcileRecord(ConsumerRecord<String, String> order, ReconciliationCause cause) {
+  public CompletableFuture<Void> reconcileRecord(
+      ConsumerRecord<String, String> order, ReconciliationCause cause) {
     throw new IllegalStateException("Unexpected without faults: " + cause);
   }
 
@@ -87,14 +102,13 @@ public final class ChargeBenchmark implements RecordHandler<String, String> {
         .forEach(index -> startDaemon(() -> consumeOrders(isClaiming)));
     IntStream.range(0, PRODUCER_COUNT).forEach(index -> startDaemon(() -> produceOrders(index)));
     unchargedCount.await(3L * seconds + 60, TimeUnit.SECONDS);
-    double elapsedSeconds = (System.nanoTime() - getArrivalNanos(warmupCount)) / 1e9;
     long errorCount =
         IntStream.range(0, chargeCounts.length())
             .filter(orderId -> chargeCounts.get(orderId) != 1)
             .count();
     System.out.printf(
         "%.0f charges/s; until commit %s; until charge %s; %d of %d not charged exactly once%n",
-        chargeLatencies.getTotalCount() / elapsedSeconds,
+        (double) measuredChargeCount.get() / seconds,
         formatLatencies(commitLatencies),
         formatLatencies(chargeLatencies),
         errorCount,
@@ -118,7 +132,8 @@ public final class ChargeBenchmark implements RecordHandler<String, String> {
             "value.deserializer",
             StringDeserializer.class);
     if (isClaiming) {
-      var consumer = AtMostOnceConsumer.open(properties, List.of("orders"), this, Runnable::run);
+      int maxInFlightCount = rate / CONSUMER_COUNT; // The orders of one second.
+      var consumer = AtMostOnceConsumer.open(properties, List.of("orders"), this, maxInFlightCount);
       while (true) {
         consumer.processRecords(POLL_TIMEOUT);
       }

@@ -1,5 +1,6 @@
 package io.verdict.cli;
 
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -8,7 +9,11 @@ import io.verdict.client.consumer.AtMostOnceConsumer;
 import io.verdict.client.consumer.ReconciliationCause;
 import io.verdict.client.consumer.RecordHandler;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,16 +24,21 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
 
 class AtMostOnceConsumerIT {
   private static final int ROUND_COUNT = 4;
@@ -36,23 +46,86 @@ class AtMostOnceConsumerIT {
   private static final int ORDER_COUNT = ROUND_COUNT * ROUND_ORDER_COUNT;
   private static final int MAX_POLL_RECORDS = 20;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int CUSTOMER_COUNT = 1_000;
+
+  private static TestCluster cluster;
 
   private final AtomicIntegerArray chargeCounts = new AtomicIntegerArray(ORDER_COUNT);
   private final Set<Integer> reconciledIds = ConcurrentHashMap.newKeySet();
   private final AtomicInteger callCount = new AtomicInteger();
   private final AtomicInteger crashCount = new AtomicInteger();
   private volatile boolean isStopped;
-  private TestCluster cluster;
+  private final Map<String, JavaProcess> consumerProcesses = new HashMap<>();
+  private int placedCount;
 
-  @BeforeEach
-  void startCluster() throws IOException {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
     cluster = TestCluster.startCluster(3, 3);
   }
 
-  @AfterEach
-  void stopCluster() throws IOException {
-    isStopped = true;
+  @AfterAll
+  static void stopCluster() throws IOException {
     cluster.close();
+  }
+
+  @AfterEach
+  void stopConsumersAndRestartNodes() throws IOException {
+    isStopped = true;
+    consumerProcesses.values().forEach(JavaProcess::close);
+    cluster.processes().startCluster();
+  }
+
+  @Test
+  void reconcilesOnlyTheCallsInFlightOfKilledAndPausedProcesses() throws Exception {
+    StockClients clients = new StockClients(cluster);
+    clients.createTopic(ChargeProcess.TOPIC, 6);
+    Path outage = directory.resolve(ChargeProcess.OUTAGE_FILE);
+    try (var producer = clients.openProducer(Map.of());
+        VerdictAdmin admin = cluster.openAdmin()) {
+      // Rebalances and stops, during calls and during a gateway outage, reconcile nothing.
+      startConsumer("first");
+      placeOrdersUntil(producer, "charged-first");
+      startConsumer("second");
+      placeOrdersUntil(producer, "charged-second");
+      stopConsumer("first");
+      Files.createFile(outage);
+      startConsumer("third");
+      placeOrdersUntil(producer, "refused-third");
+      stopConsumer("second");
+      Files.delete(outage);
+      startConsumer("fourth");
+      startConsumer("fifth");
+      placeOrdersUntil(producer, "charged-fourth");
+      placeOrdersUntil(producer, "charged-fifth");
+      waitForAllOrders();
+      assertThat(readOrderIds("reconciled")).isEmpty();
+      assertThat(readOrderIds("charged").stream().collect(groupingBy(id -> id % CUSTOMER_COUNT)))
+          .allSatisfy((customer, orderIds) -> assertThat(orderIds).isSorted());
+
+      // One process is killed during calls. Another is paused past its session while it releases
+      // claims, and resumes when its successor has claimed them again.
+      placeOrdersUntil(producer, "charged-third");
+      consumerProcesses.get("third").close();
+      Files.createFile(outage);
+      placeOrdersUntil(producer, "refused-fourth");
+      consumerProcesses.get("fourth").sendSignal("STOP");
+      int leaderId = admin.describeCluster().shardLeaders().get(0).nodeId();
+      cluster.processes().getNode(leaderId).killProcess();
+      Files.delete(outage);
+      waitForAllOrders();
+      consumerProcesses.get("fourth").sendSignal("CONT");
+      placeOrdersUntil(producer, "charged-fourth");
+      waitForAllOrders();
+    }
+    stopConsumer("fourth");
+    stopConsumer("fifth");
+
+    assertThat(readOrderIds("charged")).doesNotHaveDuplicates();
+    assertThat(Set.copyOf(readOrderIds("reconciled")))
+        .hasSizeBetween(1, 2 * ChargeProcess.MAX_IN_FLIGHT_COUNT);
   }
 
   @Test
@@ -109,6 +182,60 @@ class AtMostOnceConsumerIT {
         .isEmpty();
     assertThat(crashCount).hasPositiveValue();
     assertThat(reconciledIds).hasSizeBetween(crashCount.get(), crashCount.get() * MAX_POLL_RECORDS);
+  }
+
+  private void startConsumer(String name) throws IOException {
+    String servers = cluster.processes().getBootstrapServers();
+    consumerProcesses.put(
+        name,
+        JavaProcess.startTestClass(
+            directory, ChargeProcess.class, servers, directory.toString(), name));
+  }
+
+  private void stopConsumer(String name) throws IOException, InterruptedException {
+    Files.createFile(directory.resolve(name + ".stop"));
+    consumerProcesses.get(name).waitForSuccess();
+  }
+
+  /** Places orders until {@code fileName} has 20 more. */
+  private void placeOrdersUntil(Producer<String, String> producer, String fileName)
+      throws IOException {
+    int expectedCount = readOrderIds(fileName).size() + 20;
+    await()
+        .pollInSameThread()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              List<Future<RecordMetadata>> sends = new ArrayList<>();
+              for (int index = 0; index < 40; index++, placedCount++) {
+                String customer = "customer-" + placedCount % CUSTOMER_COUNT;
+                sends.add(
+                    producer.send(
+                        new ProducerRecord<>(
+                            ChargeProcess.TOPIC, customer, String.valueOf(placedCount))));
+              }
+              for (Future<RecordMetadata> send : sends) {
+                send.get();
+              }
+              return readOrderIds(fileName).size() >= expectedCount;
+            });
+  }
+
+  private void waitForAllOrders() {
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                Stream.concat(readOrderIds("charged").stream(), readOrderIds("reconciled").stream())
+                        .distinct()
+                        .count()
+                    == placedCount);
+  }
+
+  private List<Integer> readOrderIds(String fileName) throws IOException {
+    Path file = directory.resolve(fileName);
+    String text = Files.exists(file) ? Files.readString(file) : "";
+    return text.substring(0, text.lastIndexOf('\n') + 1).lines().map(Integer::valueOf).toList();
   }
 
   private void replayOrders(StockClients clients, List<TopicPartition> partitions) {

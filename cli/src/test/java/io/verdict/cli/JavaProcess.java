@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** A JVM whose class path is a library of .ci/install-kafka-clients and a test's directory. */
 record JavaProcess(Process process, Path logFile) implements AutoCloseable {
@@ -17,6 +18,21 @@ record JavaProcess(Process process, Path logFile) implements AutoCloseable {
 
   static JavaProcess startProcess(Path directory, String library, List<String> arguments)
       throws IOException {
+    return startJvm(directory, library, getClassPath(directory, library), arguments);
+  }
+
+  /** Runs {@code mainClass} with the class path of the tests instead. */
+  static JavaProcess startTestClass(Path directory, Class<?> mainClass, String... arguments)
+      throws IOException {
+    return startJvm(
+        directory,
+        mainClass.getSimpleName(),
+        System.getProperty("java.class.path"),
+        Stream.concat(Stream.of(mainClass.getName()), Stream.of(arguments)).toList());
+  }
+
+  private static JavaProcess startJvm(
+      Path directory, String logName, String classPath, List<String> arguments) throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -25,9 +41,9 @@ record JavaProcess(Process process, Path logFile) implements AutoCloseable {
                 "-XX:TieredStopAtLevel=1",
                 "-Djava.io.tmpdir=" + directory,
                 "-cp",
-                getClassPath(directory, library)));
+                classPath));
     command.addAll(arguments);
-    Path logFile = Files.createTempFile(directory, library, ".log");
+    Path logFile = Files.createTempFile(directory, logName, ".log");
     return new JavaProcess(
         new ProcessBuilder(command)
             .redirectErrorStream(true)
@@ -61,6 +77,11 @@ record JavaProcess(Process process, Path logFile) implements AutoCloseable {
     assertThat(hasExited && process.exitValue() == 0)
         .as("exit code 0 after the output: %s", readOutput())
         .isTrue();
+  }
+
+  void sendSignal(String name) throws IOException, InterruptedException {
+    String pid = String.valueOf(process.pid());
+    assertThat(new ProcessBuilder("kill", "-" + name, pid).start().waitFor()).isZero();
   }
 
   String readOutput() throws IOException {

@@ -1,42 +1,41 @@
 package io.verdict.client.consumer;
 
-import io.verdict.client.OutcomeProducer;
-import io.verdict.client.OutcomeResolver;
+import static java.util.Objects.requireNonNull;
+
 import io.verdict.client.TopicDescription;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictException;
 import io.verdict.client.VerdictProducer;
-import io.verdict.client.kafka.KafkaProperties;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.transaction.Limits;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
-import java.util.stream.Stream;
-import org.apache.kafka.clients.consumer.CommitFailedException;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.InterruptException;
-import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RecordDeserializationException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -44,69 +43,96 @@ import org.slf4j.LoggerFactory;
  * the record's idempotency key by committing it. Whatever fails, rebalances or is replayed:
  *
  * <ul>
- *   <li>{@link RecordHandler#processRecord} is called at most once per key;
+ *   <li>{@link RecordHandler#processRecord} is called at most once per key, apart from calls that
+ *       throw {@link CallNotSentException};
  *   <li>the group's offset passes a record only after {@code processRecord} or {@link
  *       RecordHandler#reconcileRecord} has returned for it.
  * </ul>
  *
- * <p>Like a {@link KafkaConsumer}, it is not thread-safe.
+ * <p>Records are processed concurrently, but in order for each partition and record key. Like a
+ * {@link KafkaConsumer}, it is not thread-safe.
  */
 public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
-  private static final Duration RETRY_BACKOFF = Duration.ofMillis(10);
+  private static final Duration RESULT_CHECK_INTERVAL = Duration.ofMillis(5);
+  private static final Duration COMMIT_INTERVAL = Duration.ofMillis(100);
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
+  private static final Logger LOGGER = LoggerFactory.getLogger(AtMostOnceConsumer.class);
+
+  /** The connections to the cluster. */
+  record Clients<K, V>(
+      Consumer<K, V> consumer,
+      Consumer<?, ?> rangeStore,
+      Claims claims,
+      UUID clusterId,
+      Function<String, Optional<TopicDescription>> findTopic) {}
 
   private final Consumer<K, V> consumer;
-  private final Consumer<?, ?> rangeStore;
-  private final OutcomeProducer<?, ?> producer;
-  private final OutcomeResolver resolver;
-  private final RecordHandler<K, V> handler;
-  private final Executor executor;
+  private final Claims claims;
+  private final AsyncRecordHandler<K, V> handler;
+  private final LongSupplier monotonicClock;
+  private final List<AutoCloseable> resources;
   private final CompletedRanges<K, V> completedRanges;
   private final TopicEpochs topicEpochs;
-  private final DeserializationRetries deserializationRetries =
-      new DeserializationRetries(System::nanoTime);
+  private final DeliveryQueue<K, V> deliveries;
+  private final DeserializationRetries deserializationRetries;
 
-  /** The poll whose offsets are not committed yet. It is finished before the next one. */
+  /** A poll's records that are not queued yet. They precede the next poll. */
   private ConsumerRecords<K, V> records = ConsumerRecords.empty();
+
+  /** The part of {@link #records} to handle, or null until that is known. */
+  private @Nullable List<ConsumerRecord<K, V>> admitted;
 
   private @Nullable RecordDeserializationException deserializationFailure;
   private @Nullable Error pollError;
-  private long nextIdleCheckNanos = System.nanoTime();
+  private long nextIdleCheckNanos;
+  private long nextCommitNanos;
 
-  /** The part of {@link #records} to handle, or null until that is known. */
-  private @Nullable Map<TopicPartition, List<ConsumerRecord<K, V>>> admitted;
+  /** The records that {@link #processRecords} has yet to report. */
+  private int finishedCount;
 
-  private List<Delivery<K, V>> deliveries = List.of();
-
+  /**
+   * @param executor runs a {@link BlockingHandler}; null for any other
+   */
   AtMostOnceConsumer(
-      Consumer<K, V> consumer,
-      Consumer<?, ?> rangeStore,
-      OutcomeProducer<?, ?> producer,
-      OutcomeResolver resolver,
-      UUID clusterId,
-      Function<String, Optional<TopicDescription>> findTopic,
+      Clients<K, V> clients,
       Collection<String> topics,
-      RecordHandler<K, V> handler,
-      Executor executor) {
-    this.consumer = consumer;
-    this.rangeStore = rangeStore;
-    this.producer = producer;
-    this.resolver = resolver;
+      AsyncRecordHandler<K, V> handler,
+      @Nullable Executor executor,
+      int maxInFlightCount,
+      LongSupplier monotonicClock) {
+    consumer = clients.consumer();
+    claims = clients.claims();
     this.handler = handler;
-    this.executor = executor;
-    topicEpochs = new TopicEpochs(findTopic);
+    this.monotonicClock = monotonicClock;
+    resources =
+        new ArrayList<>(
+            List.of(consumer, clients.rangeStore(), claims.producer(), claims.resolver()));
+    Executor taskExecutor = executor == null ? createHandlerThread(resources) : executor;
+    deliveries =
+        new DeliveryQueue<>(
+            maxInFlightCount,
+            delivery ->
+                new DeliveryTask(delivery, taskExecutor, /* isBlocking= */ executor != null),
+            monotonicClock);
+    deserializationRetries = new DeserializationRetries(monotonicClock);
+    topicEpochs = new TopicEpochs(clients.findTopic());
     completedRanges =
-        new CompletedRanges<>(consumer, rangeStore, clusterId, topicEpochs::findTopicId);
-    consumer.subscribe(topics, completedRanges);
+        new CompletedRanges<>(
+            consumer, clients.rangeStore(), clients.clusterId(), topicEpochs::findTopicId);
+    nextIdleCheckNanos = monotonicClock.getAsLong();
+    nextCommitNanos = nextIdleCheckNanos + COMMIT_INTERVAL.toNanos();
+    consumer.subscribe(topics, new RebalanceListener());
   }
 
   /**
-   * Connects to the cluster and subscribes to {@code topics}.
+   * Connects to the cluster and subscribes to {@code topics}, with a handler that blocks. At most
+   * {@code max.poll.records} records are in flight.
    *
    * @param properties those of a {@link KafkaConsumer}, with a {@code group.id} and both
    *     deserializers
-   * @param executor runs the handler's calls, which are submitted in offset order. With {@code
-   *     Runnable::run} they run one at a time on the polling thread
+   * @param executor runs each record's claim and calls. With {@code Runnable::run} they run one at
+   *     a time on the polling thread, in offset order
    * @throws ConfigException without a {@code group.id}, or for a property that could skip records
    */
   public static <K, V> AtMostOnceConsumer<K, V> open(
@@ -114,16 +140,99 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
       Collection<String> topics,
       RecordHandler<K, V> handler,
       Executor executor) {
-    KafkaProperties source = new KafkaProperties(properties);
-    Map<String, Object> consumerProperties = source.toMap();
-    Object groupId = consumerProperties.get("group.id");
-    if (groupId == null) {
-      throw new ConfigException("group.id is required");
-    }
-    requireValue(consumerProperties, "enable.auto.commit", "false");
-    requireValue(consumerProperties, "auto.offset.reset", "earliest", "none");
-    Map<String, Object> connection = source.getConnectionProperties();
+    ConsumerProperties parsed = new ConsumerProperties(properties);
+    return openConsumer(
+        parsed,
+        topics,
+        new BlockingHandler<>(handler),
+        requireNonNull(executor),
+        parsed.getMaxPollRecords());
+  }
 
+  /**
+   * Connects to the cluster and subscribes to {@code topics}, with an asynchronous handler.
+   *
+   * @param maxInFlightCount the limit on records from their claim until their completion is stored.
+   *     A crash leaves at most that many to reconciliation
+   * @see #open(Map, Collection, RecordHandler, Executor)
+   */
+  public static <K, V> AtMostOnceConsumer<K, V> open(
+      Map<?, ?> properties,
+      Collection<String> topics,
+      AsyncRecordHandler<K, V> handler,
+      int maxInFlightCount) {
+    if (maxInFlightCount < 1 || maxInFlightCount > Limits.MAX_IN_FLIGHT_TRANSACTIONS) {
+      throw new IllegalArgumentException(
+          "maxInFlightCount must be from 1 to %d, but is %d"
+              .formatted(Limits.MAX_IN_FLIGHT_TRANSACTIONS, maxInFlightCount));
+    }
+    return openConsumer(
+        new ConsumerProperties(properties),
+        topics,
+        handler,
+        /* executor= */ null,
+        maxInFlightCount);
+  }
+
+  /**
+   * Fetches records, starts their calls, and stores the completed ones. Call it in a loop without
+   * pauses. While the cluster is unavailable it returns 0 or throws; after any exception, the next
+   * call continues with the same records.
+   *
+   * @param timeout how long to wait for a record's completion. Calls continue after it
+   * @return the number of records whose completion was stored since the previous result
+   * @throws KafkaException if {@link RecordHandler#reconcileRecord} threw, or Kafka's consumer did
+   * @throws CutoverRequiredException if the group has no cutover in a mirrored topic
+   */
+  public int processRecords(Duration timeout) {
+    long startNanos = monotonicClock.getAsLong();
+    Duration remaining = timeout;
+    try {
+      do {
+        try {
+          fetchRecords(remaining);
+          startDeliveries();
+        } finally {
+          // One record's permanent failure must not leave the other completions unstored.
+          storeCompletionsIfDue();
+        }
+        remaining = timeout.minusNanos(monotonicClock.getAsLong() - startNanos);
+      } while (finishedCount == 0 && remaining.compareTo(Duration.ZERO) > 0);
+    } catch (InterruptException interrupt) {
+      deliveries.withdrawTasks();
+      throw interrupt;
+    }
+    int recordCount = finishedCount;
+    finishedCount = 0;
+    return recordCount;
+  }
+
+  /**
+   * Waits up to 30 s for the calls in flight, stores their completions, and leaves the group. Later
+   * ones go to a successor's reconciliation.
+   */
+  @Override
+  public void close() {
+    if (resources.isEmpty()) {
+      return;
+    }
+    try {
+      releasePartitions(consumer.assignment());
+    } finally {
+      closeResources(resources);
+      resources.clear();
+    }
+  }
+
+  private static <K, V> AtMostOnceConsumer<K, V> openConsumer(
+      ConsumerProperties properties,
+      Collection<String> topics,
+      AsyncRecordHandler<K, V> handler,
+      @Nullable Executor executor,
+      int maxInFlightCount) {
+    Map<String, Object> connection = properties.connectionProperties;
+    Map<String, Object> producerProperties = new HashMap<>(connection);
+    producerProperties.put("max.in.flight.transactions", Limits.MAX_IN_FLIGHT_TRANSACTIONS);
     List<AutoCloseable> opened = new ArrayList<>();
     try {
       VerdictAdmin admin = addResource(opened, VerdictAdmin.open(connection));
@@ -131,110 +240,136 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
           addResource(
               opened,
               VerdictProducer.open(
-                  connection, new ByteArraySerializer(), new ByteArraySerializer()));
+                  producerProperties, new ByteArraySerializer(), new ByteArraySerializer()));
+      Clients<K, V> clients =
+          new Clients<>(
+              addResource(opened, properties.<K, V>openConsumer()),
+              addResource(opened, OffsetGroups.openRangeStore(connection, properties.groupId)),
+              new Claims(producer, admin, admin::lookupKeyAsync),
+              producer.getClusterId(),
+              topic -> findTopic(admin, topic));
       return new AtMostOnceConsumer<>(
-          addResource(
-              opened,
-              new KafkaConsumer<K, V>(
-                  consumerProperties,
-                  UncheckedDeserializer.createDeserializer(consumerProperties, /* isKey= */ true),
-                  UncheckedDeserializer.createDeserializer(
-                      consumerProperties, /* isKey= */ false))),
-          addResource(opened, OffsetGroups.openRangeStore(connection, groupId.toString())),
-          producer,
-          admin,
-          producer.getClusterId(),
-          topic -> findTopic(admin, topic),
-          topics,
-          handler,
-          executor);
+          clients, topics, handler, executor, maxInFlightCount, System::nanoTime);
     } catch (RuntimeException failure) {
       closeResources(opened);
       throw failure;
     }
   }
 
-  /**
-   * Polls once, and claims, handles and commits those records. Call it in a loop. While the cluster
-   * is unavailable it returns 0 or throws; after any exception, the next call continues with the
-   * same records.
-   *
-   * @param timeout how long to wait for records
-   * @return the number of records that this call finished
-   * @throws KafkaException if {@link RecordHandler#reconcileRecord} threw, or Kafka's consumer did
-   * @throws CutoverRequiredException if the group has no cutover in a mirrored topic
-   */
-  public int processRecords(Duration timeout) {
+  private static Executor createHandlerThread(List<AutoCloseable> resources) {
+    ExecutorService executor =
+        Executors.newSingleThreadExecutor(
+            task -> {
+              Thread thread = new Thread(task, "verdict-record-handler");
+              thread.setDaemon(true);
+              return thread;
+            });
+    resources.add(executor::shutdown);
+    return executor;
+  }
+
+  private void fetchRecords(Duration timeout) {
+    deliveries.collectResults();
     if (records.isEmpty()) {
-      records = pollRecords(timeout);
-      if (records.isEmpty()) {
-        checkIdlePartitions();
-        return 0;
-      }
+      pauseFullPartitions();
+      // Only this thread starts deliveries, so it must not wait long while some are queued.
+      records =
+          pollRecords(
+              deliveries.isEmpty() || timeout.compareTo(RESULT_CHECK_INTERVAL) < 0
+                  ? timeout
+                  : RESULT_CHECK_INTERVAL);
+    }
+    if (records.isEmpty()) {
+      checkIdlePartitions();
+      return;
     }
     if (admitted == null) {
       admitted = completedRanges.admitRecords(records);
-    } else if (!deliveries.stream().allMatch(Delivery::isClaimDecided)) {
-      // The cluster may have been restored since the previous attempt.
-      admitted.keySet().stream()
-          .map(TopicPartition::topic)
-          .distinct()
-          .forEach(topicEpochs::refreshTopic);
     }
-    if (deliveries.isEmpty()) {
-      deliveries =
-          admitted.values().stream()
-              .flatMap(List::stream)
-              .map(
-                  record ->
-                      new Delivery<>(
-                          record,
-                          handler,
-                          completedRanges.findRange(record),
-                          deserializationFailure))
-              .toList();
+    List<Delivery<K, V>> created =
+        admitted.stream()
+            .map(
+                record ->
+                    new Delivery<>(
+                        record,
+                        handler,
+                        claims,
+                        topicEpochs.getEarliestClaimTime(record),
+                        completedRanges.findRange(record),
+                        deserializationFailure))
+            .toList();
+    for (Delivery<K, V> delivery : created) {
+      deliveries.addDelivery(delivery, completedRanges.addRecord(delivery.record));
     }
-    joinSteps(
-        combineSteps(
-            deliveries.stream()
-                .map(
-                    delivery ->
-                        CompletableFuture.completedFuture(delivery)
-                            .thenCompose(
-                                started ->
-                                    started.advanceClaim(producer, resolver, topicEpochs)))));
-    if (!deliveries.stream().allMatch(Delivery::isClaimDecided)) {
-      sleepBeforeRetry();
-      return 0;
-    }
-    callHandlers();
-    commitOffsets(completedRanges.storeRanges(admitted));
-    int recordCount = deliveries.size();
     records = ConsumerRecords.empty();
     admitted = null;
-    deliveries = List.of();
-    return recordCount;
   }
 
-  /**
-   * Leaves the group. The claimed records of an unfinished poll go to a successor's reconciliation.
-   */
-  @Override
-  public void close() {
-    closeResources(List.of(consumer, rangeStore, producer, resolver));
+  private void pauseFullPartitions() {
+    Set<TopicPartition> full = deliveries.selectFullPartitions(consumer.assignment());
+    Set<TopicPartition> paused = consumer.paused();
+    if (!full.equals(paused)) {
+      consumer.resume(paused);
+      consumer.pause(full);
+    }
+  }
+
+  /** Returns after the commit interval, so that a synchronous executor delays no commit or poll. */
+  private void startDeliveries() {
+    long startNanos = monotonicClock.getAsLong();
+    do {
+      deliveries.collectResults();
+      if (Thread.currentThread().isInterrupted()) {
+        throw new InterruptException("Interrupted while processing records");
+      }
+    } while (monotonicClock.getAsLong() - startNanos < COMMIT_INTERVAL.toNanos()
+        && deliveries.startDelivery());
+  }
+
+  private void storeCompletionsIfDue() {
+    if (completedRanges.hasChanges()
+        && (monotonicClock.getAsLong() - nextCommitNanos >= 0
+            || deliveries.shouldStoreCompletions())) {
+      storeCompletions();
+    }
+  }
+
+  private void storeCompletions() {
+    completedRanges.storeRanges();
+    finishedCount += deliveries.removeStored(completedRanges::isStored);
+    nextCommitNanos = monotonicClock.getAsLong() + COMMIT_INTERVAL.toNanos();
+  }
+
+  /** Leaves no claim of {@code partitions} without a stored completion or a release. */
+  private void releasePartitions(Collection<TopicPartition> partitions) {
+    try {
+      if (!deliveries.drainPartitions(Set.copyOf(partitions), DRAIN_TIMEOUT)) {
+        LOGGER.warn("Calls for {} have not ended within {}", partitions, DRAIN_TIMEOUT);
+      }
+      if (completedRanges.hasChanges()) {
+        storeCompletions();
+      }
+    } catch (InterruptedException interrupt) {
+      Thread.currentThread().interrupt();
+    } catch (KafkaException failure) {
+      LOGGER.warn("Cannot store the completed records of {}", partitions, failure);
+    } finally {
+      deliveries.removePartitions(Set.copyOf(partitions));
+      completedRanges.removePartitions(partitions);
+    }
   }
 
   private void checkIdlePartitions() {
-    if (System.nanoTime() - nextIdleCheckNanos < 0) {
+    if (monotonicClock.getAsLong() - nextIdleCheckNanos < 0) {
       return;
     }
     try {
       completedRanges.rewindRecreatedPartitions();
     } catch (KafkaException failure) {
       // No record depends on the answer, so an outage is no error for an idle consumer.
-      LoggerFactory.getLogger(AtMostOnceConsumer.class).debug("Cannot compare topic ids", failure);
+      LOGGER.debug("Cannot compare topic ids", failure);
     }
-    nextIdleCheckNanos = System.nanoTime() + IDLE_CHECK_INTERVAL.toNanos();
+    nextIdleCheckNanos = monotonicClock.getAsLong() + IDLE_CHECK_INTERVAL.toNanos();
   }
 
   /** A record that cannot be deserialized is returned alone, without its key and value. */
@@ -278,39 +413,6 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
     return new ConsumerRecords<>(Map.of(partition, List.of(record)));
   }
 
-  private void callHandlers() {
-    List<HandlerTask> tasks =
-        deliveries.stream()
-            .map(delivery -> HandlerTask.submitTask(executor, delivery::callHandler))
-            .toList();
-    CompletableFuture<Void> allTasks = combineSteps(tasks.stream().map(task -> task.future));
-    CountDownLatch finished = new CountDownLatch(1);
-    CompletableFuture<Void> signalled =
-        allTasks.whenComplete((unused, failure) -> finished.countDown());
-    try {
-      if (!allTasks.isDone()) {
-        finished.await();
-      }
-    } catch (InterruptedException interrupt) {
-      InterruptException cause = new InterruptException(interrupt);
-      tasks.forEach(task -> task.withdrawTask(cause));
-    }
-    joinSteps(signalled);
-  }
-
-  private static CompletableFuture<Void> combineSteps(Stream<CompletableFuture<Void>> steps) {
-    return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new));
-  }
-
-  /** Even when it throws, no step is still running, so the next call cannot repeat one. */
-  private static void joinSteps(CompletableFuture<Void> steps) {
-    try {
-      steps.join();
-    } catch (CompletionException failure) {
-      throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
-    }
-  }
-
   private static Optional<TopicDescription> findTopic(VerdictAdmin admin, String topic) {
     try {
       return Optional.of(admin.describeTopic(topic));
@@ -322,34 +424,6 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
     }
   }
 
-  private void commitOffsets(Map<TopicPartition, OffsetAndMetadata> endOffsets) {
-    try {
-      consumer.commitSync(endOffsets);
-    } catch (CommitFailedException | RebalanceInProgressException rebalance) {
-      // The next owner finds these records in the completed ranges.
-      LoggerFactory.getLogger(AtMostOnceConsumer.class)
-          .debug("A rebalance prevented an offset commit", rebalance);
-    }
-  }
-
-  private static void sleepBeforeRetry() {
-    try {
-      Thread.sleep(RETRY_BACKOFF.toMillis());
-    } catch (InterruptedException interrupt) {
-      throw new InterruptException(interrupt);
-    }
-  }
-
-  /** The first of {@code allowedValues} is the default. */
-  private static void requireValue(
-      Map<String, Object> properties, String name, String... allowedValues) {
-    Object value = properties.computeIfAbsent(name, unused -> allowedValues[0]);
-    if (Arrays.stream(allowedValues).noneMatch(value.toString().strip()::equalsIgnoreCase)) {
-      throw new ConfigException(
-          name, value, "It could skip records; use " + String.join(" or ", allowedValues));
-    }
-  }
-
   private static <T extends AutoCloseable> T addResource(
       List<AutoCloseable> resources, T resource) {
     resources.add(resource);
@@ -358,5 +432,17 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
 
   private static void closeResources(List<AutoCloseable> resources) {
     resources.forEach(resource -> Utils.closeQuietly(resource, resource.getClass().getName()));
+  }
+
+  private final class RebalanceListener implements ConsumerRebalanceListener {
+    @Override
+    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+      completedRanges.addPartitions(partitions);
+    }
+
+    @Override
+    public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+      releasePartitions(partitions);
+    }
   }
 }

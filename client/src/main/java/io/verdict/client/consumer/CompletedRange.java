@@ -2,11 +2,15 @@ package io.verdict.client.consumer;
 
 import static java.util.Objects.requireNonNull;
 
+import io.verdict.client.consumer.OffsetIntervals.Interval;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +18,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Offsets of one partition whose records were all processed or reconciled. The end is exclusive.
  *
- * @param identity null if release 0.2 stored the range
+ * @param laterOffsets the completed offsets beyond the incomplete record at the end
+ * @param identity null if release 0.2 stored the range, which then has no later offsets
  */
-record CompletedRange(long startOffset, long endOffset, @Nullable Identity identity) {
+record CompletedRange(
+    long startOffset, long endOffset, OffsetIntervals laterOffsets, @Nullable Identity identity) {
+  /** With the other fields, this fits the 4,096 characters of an offset's metadata. */
+  private static final int MAX_LATER_OFFSETS_LENGTH = 3_900;
+
   static final long NO_CUTOVER = -1;
 
   private static final String UUID_PATTERN = "\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
@@ -27,7 +36,9 @@ record CompletedRange(long startOffset, long endOffset, @Nullable Identity ident
               + UUID_PATTERN
               + ") ("
               + UUID_PATTERN
-              + ") (-?\\d{1,10}) (\\p{XDigit}{1,16})(?: (\\d{1,18}))?)?");
+              + ") (-?\\d{1,10}) (\\p{XDigit}{1,16})(?: (\\d{1,18}))?(?: \\+("
+              + OffsetIntervals.PATTERN
+              + "))?)?");
 
   /**
    * Tells the range's records from later ones at the same offsets, which a recreated topic, a
@@ -53,23 +64,8 @@ record CompletedRange(long startOffset, long endOffset, @Nullable Identity ident
     return new CompletedRange(
         cutoverOffset,
         cutoverOffset,
+        OffsetIntervals.EMPTY,
         new Identity(topicId, -1, ConsumerRecord.NO_TIMESTAMP, cutoverOffset));
-  }
-
-  /** Returns the range from {@code startOffset} through the last of {@code records}. */
-  static CompletedRange coverRecords(
-      UUID topicId,
-      long cutoverOffset,
-      long startOffset,
-      List<? extends ConsumerRecord<?, ?>> records) {
-    Identity identity = new Identity(topicId, -1, ConsumerRecord.NO_TIMESTAMP, cutoverOffset);
-    for (ConsumerRecord<?, ?> record : records) {
-      // Kafka's consumer reports no leader epoch for a record that it cannot deserialize.
-      identity =
-          identity.appendRecords(
-              record.leaderEpoch().orElse(Integer.MAX_VALUE), record.timestamp());
-    }
-    return new CompletedRange(startOffset, records.get(records.size() - 1).offset() + 1, identity);
   }
 
   /** Ignores the metadata of another cluster, which MirrorMaker copies with a translated offset. */
@@ -89,7 +85,11 @@ record CompletedRange(long startOffset, long endOffset, @Nullable Identity ident
                 Long.parseUnsignedLong(matcher.group(5), 16),
                 matcher.group(6) == null ? NO_CUTOVER : Long.parseLong(matcher.group(6)));
     return Optional.of(
-        new CompletedRange(Long.parseLong(matcher.group(1)), stored.offset(), identity));
+        new CompletedRange(
+            Long.parseLong(matcher.group(1)),
+            stored.offset(),
+            OffsetIntervals.decodeIntervals(Objects.requireNonNullElse(matcher.group(7), "")),
+            identity));
   }
 
   boolean matchesTopic(UUID topicId) {
@@ -110,8 +110,11 @@ record CompletedRange(long startOffset, long endOffset, @Nullable Identity ident
                 + identity.maxLeaderEpoch()
                 + " "
                 + Long.toHexString(identity.maxTimestamp())
-                // Release 0.3 ignores a range with this field.
-                + (hasCutover() ? " " + identity.cutoverOffset() : ""));
+                // Release 0.3 ignores a range with either of these fields.
+                + (hasCutover() ? " " + identity.cutoverOffset() : "")
+                + (laterOffsets.intervals().isEmpty()
+                    ? ""
+                    : " +" + laterOffsets.encodeIntervals(MAX_LATER_OFFSETS_LENGTH)));
   }
 
   long getCutoverOffset() {
@@ -130,11 +133,19 @@ record CompletedRange(long startOffset, long endOffset, @Nullable Identity ident
     return new CompletedRange(
         startOffset,
         endOffset,
+        laterOffsets,
         new Identity(topicId, identity.maxLeaderEpoch(), identity.maxTimestamp(), cutoverOffset));
   }
 
   boolean containsOffset(long offset) {
-    return offset < getCutoverOffset() || (startOffset <= offset && offset < endOffset);
+    return offset < getCutoverOffset()
+        || (startOffset <= offset && offset < endOffset)
+        || laterOffsets.containsOffset(offset);
+  }
+
+  /** Returns the offset after the last completed one. */
+  long getLastEndOffset() {
+    return Math.max(endOffset, laterOffsets.getEndOffset());
   }
 
   /**
@@ -145,8 +156,14 @@ record CompletedRange(long startOffset, long endOffset, @Nullable Identity ident
       long readOffset, List<? extends ConsumerRecord<?, ?>> records) {
     long nextOffset = readOffset;
     for (ConsumerRecord<?, ?> record : records) {
-      if (identity != null && record.offset() < endOffset && !identity.matchesRecord(record)) {
-        return new CompletedRange(Math.min(startOffset, nextOffset), nextOffset, identity);
+      if (identity != null
+          && record.offset() < getLastEndOffset()
+          && !identity.matchesRecord(record)) {
+        return new CompletedRange(
+            Math.min(startOffset, nextOffset),
+            Math.min(endOffset, nextOffset),
+            OffsetIntervals.EMPTY,
+            identity);
       }
       nextOffset = record.offset() + 1;
     }
@@ -169,13 +186,31 @@ record CompletedRange(long startOffset, long endOffset, @Nullable Identity ident
     if (identity != null) {
       union =
           addedIdentity.appendRecords(
-              (added.endOffset >= endOffset ? addedIdentity : identity).maxLeaderEpoch(),
+              (added.getLastEndOffset() >= getLastEndOffset() ? addedIdentity : identity)
+                  .maxLeaderEpoch(),
               identity.maxTimestamp());
     } else if (added.endOffset >= endOffset) {
       union =
           addedIdentity.appendRecords(addedIdentity.maxLeaderEpoch(), System.currentTimeMillis());
     }
+    long unionEnd = Math.max(endOffset, added.endOffset);
+    List<Interval> laterIntervals = new ArrayList<>();
+    if (union != null) {
+      for (Interval interval :
+          OffsetIntervals.mergeIntervals(
+                  Stream.of(this, added).flatMap(range -> range.laterOffsets.intervals().stream()))
+              .intervals()) {
+        if (interval.startOffset() <= unionEnd) {
+          unionEnd = Math.max(unionEnd, interval.endOffset());
+        } else {
+          laterIntervals.add(interval);
+        }
+      }
+    }
     return new CompletedRange(
-        Math.min(startOffset, added.startOffset), Math.max(endOffset, added.endOffset), union);
+        Math.min(startOffset, added.startOffset),
+        unionEnd,
+        new OffsetIntervals(laterIntervals),
+        union);
   }
 }

@@ -3,11 +3,11 @@ package io.verdict.client.consumer;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,13 +16,15 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * For each partition, a {@link CompletedRange}. It keeps a replay from reporting the whole history
@@ -36,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Kafka's consumer names a topic only by its name. Records count as those of a topic id if the
  * name had that id both before and after their fetch.
  */
-final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
+final class CompletedRanges<K, V> {
   private final Consumer<K, V> source;
   private final Consumer<?, ?> store;
   private final UUID clusterId;
@@ -51,11 +53,14 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
   /** What this consumer last read from the store or wrote to it. */
   private final Map<TopicPartition, OffsetAndMetadata> lastStoredOffsets = new HashMap<>();
 
-  /** What was completed since the assignment, which may not have reached the stored range yet. */
-  private final Map<TopicPartition, CompletedRange> ownRanges = new HashMap<>();
+  /** What was read and completed since the assignment. It may not have reached the range yet. */
+  private final Map<TopicPartition, ReadProgress> progress = new HashMap<>();
 
-  /** From where this consumer reads each partition's current or next records without a gap. */
-  private final Map<TopicPartition, Long> readOffsets = new HashMap<>();
+  /** The partitions with completions that are not stored. */
+  private final Set<TopicPartition> changedPartitions = new HashSet<>();
+
+  /** For each range that was too fragmented to store, the offset at which its copy ends. */
+  private final Map<TopicPartition, Long> firstOmittedOffsets = new HashMap<>();
 
   CompletedRanges(
       Consumer<K, V> source,
@@ -73,10 +78,10 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
    * Prepares the ranges for {@code polled}, and returns the records to handle. It rewinds the other
    * partitions. After an exception, nothing has changed.
    */
-  Map<TopicPartition, List<ConsumerRecord<K, V>>> admitRecords(ConsumerRecords<K, V> polled) {
+  List<ConsumerRecord<K, V>> admitRecords(ConsumerRecords<K, V> polled) {
     Map<TopicPartition, UUID> currentIds = findTopicIds(polled.partitions());
     Set<TopicPartition> unloaded = new HashSet<>(currentIds.keySet());
-    unloaded.removeIf(readOffsets::containsKey);
+    unloaded.removeIf(progress::containsKey);
     Map<TopicPartition, OffsetAndMetadata> groupOffsets =
         unloaded.isEmpty() ? Map.of() : source.committed(unloaded);
     Map<TopicPartition, OffsetAndMetadata> storedOffsets =
@@ -90,7 +95,7 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
     }
     newTopicIds.forEach(cutoverCheck::checkTopic);
 
-    Map<TopicPartition, List<ConsumerRecord<K, V>>> admitted = new LinkedHashMap<>();
+    List<ConsumerRecord<K, V>> admitted = new ArrayList<>();
     for (TopicPartition partition : polled.partitions()) {
       List<ConsumerRecord<K, V>> records = polled.records(partition);
       long firstOffset = records.get(0).offset();
@@ -111,7 +116,9 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
             .flatMap(
                 offsets -> CompletedRange.decodeRange(clusterId, offsets.get(partition)).stream())
             .filter(range -> range.matchesTopic(topicId))
-            .max(Comparator.comparingLong(CompletedRange::endOffset))
+            .max(
+                Comparator.comparingLong(CompletedRange::endOffset)
+                    .thenComparingLong(range -> range.laterOffsets().countOffsets()))
             .ifPresent(range -> ranges.put(partition, range));
         // A commit that Kafka's consumer retries can reach a new topic of the same name.
         if (CompletedRange.decodeRange(clusterId, groupOffset)
@@ -121,14 +128,13 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
           continue;
         }
         // Only aborted or deleted records lie between the group's offset and the first record.
-        readOffsets.put(partition, groupOffset == null ? firstOffset : groupOffset.offset());
+        progress.put(
+            partition, new ReadProgress(groupOffset == null ? firstOffset : groupOffset.offset()));
       }
-      long readOffset = readOffsets.merge(partition, firstOffset, Math::min);
-      for (Map<TopicPartition, CompletedRange> known : List.of(ranges, ownRanges)) {
-        known.computeIfPresent(
-            partition, (unused, range) -> range.excludeReplacedRecords(readOffset, records));
-      }
-      admitted.put(partition, records);
+      long readOffset = requireNonNull(progress.get(partition)).rewindToOffset(firstOffset);
+      ranges.computeIfPresent(
+          partition, (unused, range) -> range.excludeReplacedRecords(readOffset, records));
+      admitted.addAll(records);
     }
     return admitted;
   }
@@ -155,60 +161,80 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
     return range != null && range.containsOffset(record.offset()) ? range : null;
   }
 
-  /**
-   * Requires that all {@code admitted} records are complete. Returns the offsets for the group to
-   * commit, without those of deleted topics.
-   */
-  Map<TopicPartition, OffsetAndMetadata> storeRanges(
-      Map<TopicPartition, List<ConsumerRecord<K, V>>> admitted) {
-    Map<TopicPartition, UUID> currentIds = findTopicIds(admitted.keySet());
+  /** Adds the next admitted record, and returns the action that marks it as complete. */
+  Runnable addRecord(ConsumerRecord<K, V> record) {
+    TopicPartition partition = new TopicPartition(record.topic(), record.partition());
+    Runnable markCompleted = requireNonNull(progress.get(partition)).addRecord(record);
+    return () -> {
+      markCompleted.run();
+      changedPartitions.add(partition);
+    };
+  }
+
+  /** Stores the completions and commits the group's offsets, except those of deleted topics. */
+  void storeRanges() {
+    changedPartitions.retainAll(progress.keySet());
+    Map<TopicPartition, UUID> currentIds = findTopicIds(changedPartitions);
     Map<TopicPartition, OffsetAndMetadata> latestOffsets = store.committed(currentIds.keySet());
     Map<TopicPartition, OffsetAndMetadata> storedOffsets = new HashMap<>();
     Map<TopicPartition, OffsetAndMetadata> groupOffsets = new HashMap<>();
-    admitted.forEach(
-        (partition, records) -> {
-          UUID topicId = requireNonNull(topicIds.get(partition));
-          if (topicId.equals(currentIds.get(partition))) {
-            CompletedRange earlier = ranges.get(partition);
-            CompletedRange added =
-                CompletedRange.coverRecords(
-                    topicId,
-                    earlier == null ? CompletedRange.NO_CUTOVER : earlier.getCutoverOffset(),
-                    requireNonNull(readOffsets.get(partition)),
-                    records);
-            CompletedRange own = ownRanges.merge(partition, added, CompletedRange::mergeRange);
-            OffsetAndMetadata encoded =
-                ranges.merge(partition, own, CompletedRange::mergeRange).encodeRange(clusterId);
-            if (!hasSuccessor(partition, topicId, latestOffsets.get(partition), encoded.offset())) {
-              storedOffsets.put(partition, encoded);
-            }
-            groupOffsets.put(
-                partition,
-                new OffsetAndMetadata(
-                    added.endOffset(),
-                    records.get(records.size() - 1).leaderEpoch(),
-                    encoded.metadata()));
-          }
-        });
+    for (TopicPartition partition : changedPartitions) {
+      UUID topicId = requireNonNull(topicIds.get(partition));
+      firstOmittedOffsets.remove(partition);
+      if (!topicId.equals(currentIds.get(partition))) {
+        continue;
+      }
+      ReadProgress own = requireNonNull(progress.get(partition));
+      CompletedRange earlier = ranges.get(partition);
+      CompletedRange added =
+          own.createRange(
+              topicId, earlier == null ? CompletedRange.NO_CUTOVER : earlier.getCutoverOffset());
+      CompletedRange range = ranges.merge(partition, added, CompletedRange::mergeRange);
+      OffsetAndMetadata encoded = range.encodeRange(clusterId);
+      if (!hasSuccessor(partition, topicId, latestOffsets.get(partition), encoded.offset())) {
+        storedOffsets.put(partition, encoded);
+      }
+      groupOffsets.put(partition, own.getGroupOffset(encoded.metadata()));
+      long encodedEnd =
+          CompletedRange.decodeRange(clusterId, encoded).orElseThrow().getLastEndOffset();
+      if (encodedEnd < range.getLastEndOffset()) {
+        firstOmittedOffsets.put(partition, encodedEnd);
+      }
+    }
     store.commitSync(storedOffsets);
     lastStoredOffsets.putAll(storedOffsets);
-    groupOffsets.forEach((partition, end) -> readOffsets.put(partition, end.offset()));
-    return groupOffsets;
+    try {
+      source.commitSync(groupOffsets);
+      changedPartitions.clear();
+    } catch (CommitFailedException | RebalanceInProgressException rebalance) {
+      // A next owner finds these records in the completed ranges. Otherwise this one commits later.
+      LoggerFactory.getLogger(AtMostOnceConsumer.class)
+          .debug("A rebalance prevented an offset commit", rebalance);
+    }
   }
 
-  @Override
-  public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-    onPartitionsRevoked(partitions);
+  boolean hasChanges() {
+    return !changedPartitions.isEmpty();
+  }
+
+  /** Requires that {@code record} was complete before the latest {@link #storeRanges}. */
+  boolean isStored(ConsumerRecord<K, V> record) {
+    Long firstOmittedOffset =
+        firstOmittedOffsets.get(new TopicPartition(record.topic(), record.partition()));
+    return firstOmittedOffset == null || record.offset() < firstOmittedOffset;
+  }
+
+  void addPartitions(Collection<TopicPartition> partitions) {
+    removePartitions(partitions);
     topicIds.putAll(findTopicIds(partitions));
   }
 
-  @Override
-  public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+  void removePartitions(Collection<TopicPartition> partitions) {
     partitions.forEach(topicIds::remove);
     partitions.forEach(ranges::remove);
-    partitions.forEach(ownRanges::remove);
     partitions.forEach(lastStoredOffsets::remove);
-    partitions.forEach(readOffsets::remove);
+    partitions.forEach(progress::remove);
+    partitions.forEach(firstOmittedOffsets::remove);
   }
 
   /** A consumer that was paused during a poll must not replace its successor's longer range. */
@@ -222,13 +248,13 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
 
   private void resetPartition(TopicPartition partition) {
     ranges.remove(partition);
-    ownRanges.remove(partition);
+    firstOmittedOffsets.remove(partition);
     rewindPartition(partition);
   }
 
   private void rewindPartition(TopicPartition partition) {
     source.seekToBeginning(List.of(partition));
-    readOffsets.put(partition, 0L);
+    progress.put(partition, new ReadProgress(0));
   }
 
   private Map<TopicPartition, UUID> findTopicIds(Collection<TopicPartition> partitions) {

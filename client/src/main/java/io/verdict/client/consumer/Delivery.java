@@ -1,55 +1,77 @@
 package io.verdict.client.consumer;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.verdict.client.Outcome;
-import io.verdict.client.OutcomeProducer;
-import io.verdict.client.OutcomeResolver;
 import io.verdict.client.RefusedException;
-import io.verdict.client.Transaction;
 import io.verdict.client.Unknown;
 import io.verdict.client.VerdictException;
 import io.verdict.client.consumer.ReconciliationCause.Reason;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.transaction.Handle;
+import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.Limits;
-import java.time.Duration;
+import io.verdict.protocol.transaction.TransactionHandle;
 import java.time.Instant;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
-/** One polled record, from its claim to its handler's return. One thread at a time uses it. */
+/** One record, from its claim to the end of its handler's call. One step runs at a time. */
 final class Delivery<K, V> {
-  /** Far less than the default resolve window, for which a claim outlives the key retention. */
-  private static final Duration MAX_CLOCK_SKEW = Duration.ofHours(1);
+  /** What follows a step. */
+  enum Result {
+    NEXT_STEP,
+    /** The cluster refused or did not answer. */
+    RETRY,
+    /** The call was not sent, and its claim is released. */
+    RELEASED,
+    COMPLETED
+  }
 
   private sealed interface State {}
 
-  private record Unclaimed(String key) implements State {}
+  private record Unclaimed(String claimKey) implements State {}
 
   /** No further attempt starts before this one is resolved, so a duplicate key is never its own. */
-  private record InDoubt(String key, Handle handle) implements State {}
+  private record InDoubt(String claimKey, Handle handle) implements State {}
 
-  private record Claimed() implements State {}
+  /** Another delivery has the claim, and may have released it. */
+  private record Duplicate(TransactionHandle claim) implements State {}
+
+  private record Claimed(TransactionHandle claim) implements State {}
+
+  private record NotSent(TransactionHandle claim, Instant reportTime) implements State {}
 
   private record Unreconciled(ReconciliationCause cause) implements State {}
 
   private record Completed() implements State {}
 
-  private final ConsumerRecord<K, V> record;
-  private final RecordHandler<K, V> handler;
+  final ConsumerRecord<K, V> record;
+  private final AsyncRecordHandler<K, V> handler;
+  private final Claims claims;
+  private final Instant earliestClaimTime;
   private final boolean wasCompleted;
+  private String key = "";
   private State state;
 
   /** {@code range} is null unless it contains {@code record}. */
   Delivery(
       ConsumerRecord<K, V> record,
-      RecordHandler<K, V> handler,
+      AsyncRecordHandler<K, V> handler,
+      Claims claims,
+      Instant earliestClaimTime,
       @Nullable CompletedRange range,
       @Nullable Exception deserializationFailure) {
     this.record = record;
     this.handler = handler;
+    this.claims = claims;
+    this.earliestClaimTime = earliestClaimTime;
     wasCompleted = range != null;
     // A range without an identity may be that of other records, so the claim still decides.
     if (range != null && range.identity() != null) {
@@ -61,7 +83,7 @@ final class Delivery<K, V> {
       return;
     }
     try {
-      String key = handler.getIdempotencyKey(record);
+      key = handler.getIdempotencyKey(record);
       Limits.checkKey("idempotencyKey", key);
       state = new Unclaimed(key);
     } catch (Exception failure) {
@@ -69,121 +91,188 @@ final class Delivery<K, V> {
     }
   }
 
-  boolean isClaimDecided() {
-    return !(state instanceof Unclaimed || state instanceof InDoubt);
+  boolean isCompleted() {
+    return state instanceof Completed;
   }
 
-  /** Makes one attempt to commit the key, or to resolve the previous attempt. */
-  CompletableFuture<Void> advanceClaim(
-      OutcomeProducer<?, ?> producer, OutcomeResolver resolver, TopicEpochs topicEpochs) {
-    if (state instanceof InDoubt inDoubt) {
-      return resolver
-          .resolveOutcomeAsync(inDoubt.handle())
-          .thenAccept(outcome -> applyOutcome(inDoubt.key(), outcome))
-          .exceptionally(this::applyResolveFailure);
-    }
+  /** Returns whether another consumer would reconcile the record if this one stopped now. */
+  boolean mayHoldClaim() {
+    return state instanceof InDoubt || state instanceof Claimed || state instanceof NotSent;
+  }
+
+  /** Starts one request or handler call. After a failure, another call retries that step. */
+  CompletableFuture<Result> runStep() {
     if (state instanceof Unclaimed unclaimed) {
-      try {
-        Transaction transaction =
-            producer.beginTransaction(unclaimed.key(), getEarliestClaimTime(topicEpochs));
-        return producer
-            .commitTransactionAsync(transaction)
-            .thenAccept(outcome -> applyOutcome(unclaimed.key(), outcome));
-      } catch (RefusedException refusal) {
-        if (!refusal.isRetriable()) {
-          throw refusal;
-        }
-      }
+      return commitKey(
+          unclaimed.claimKey(),
+          earliestClaimTime,
+          outcome -> applyClaimOutcome(unclaimed.claimKey(), outcome));
     }
-    return CompletableFuture.completedFuture(null);
-  }
-
-  /**
-   * Requires that the claim is decided. After an exception, another call retries the
-   * reconciliation.
-   */
-  void callHandler() {
-    if (state instanceof Claimed) {
+    if (state instanceof InDoubt inDoubt) {
+      return claims
+          .resolver()
+          .resolveOutcomeAsync(inDoubt.handle())
+          .thenApply(outcome -> applyClaimOutcome(inDoubt.claimKey(), outcome))
+          .exceptionally(failure -> applyQueryFailure(failure, Reason.CLAIM_UNVERIFIABLE));
+    }
+    if (state instanceof Duplicate duplicate) {
+      return claims
+          .lookupKey()
+          .apply(Claims.getReleaseKey(key, duplicate.claim()))
+          .thenApply(
+              release ->
+                  enterState(
+                      release.state() == KeyState.COMMITTED
+                          ? new Unclaimed(Claims.getRetryKey(key, duplicate.claim()))
+                          : createUnreconciled(Reason.ALREADY_CLAIMED, null)))
+          .exceptionally(failure -> applyQueryFailure(failure, Reason.ALREADY_CLAIMED));
+    }
+    if (state instanceof Claimed claimed) {
       // Set first, so that not even an Error can lead to a second call.
       state = createUnreconciled(Reason.PROCESSING_FAILED, null);
-      try {
-        handler.processRecord(record);
-        state = new Completed();
-      } catch (Exception failure) {
-        state = createUnreconciled(Reason.PROCESSING_FAILED, failure);
-        restoreInterrupt(failure);
-      }
+      return callHandler(() -> handler.processRecord(record))
+          .handle((unused, failure) -> applyCallResult(claimed.claim(), failure));
     }
-    if (state instanceof Unreconciled unreconciled) {
-      ReconciliationCause cause = unreconciled.cause();
-      if (cause.reason() == Reason.PROCESSING_FAILED || !wasCompleted) {
-        reconcileRecord(cause);
-      }
-      state = new Completed();
+    if (state instanceof NotSent notSent) {
+      return commitKey(
+          Claims.getReleaseKey(key, notSent.claim()),
+          notSent.reportTime(),
+          outcome -> applyReleaseOutcome(notSent.claim(), outcome));
     }
+    if (state instanceof Unreconciled unreconciled
+        && (unreconciled.cause().reason() == Reason.PROCESSING_FAILED || !wasCompleted)) {
+      return callHandler(() -> handler.reconcileRecord(record, unreconciled.cause()))
+          .handle((unused, failure) -> applyReconciliationResult(failure));
+    }
+    return completedFuture(enterState(new Completed()));
   }
 
-  /**
-   * No claim precedes its record, but a timestamp may be missing, or ahead even of a later loss.
-   */
-  private Instant getEarliestClaimTime(TopicEpochs topicEpochs) {
-    Instant timestamp = Instant.ofEpochMilli(Math.max(0, record.timestamp()));
-    return timestamp.isAfter(Instant.now().plus(MAX_CLOCK_SKEW)) || topicEpochs.precedesLoss(record)
-        ? Instant.EPOCH
-        : timestamp;
-  }
-
-  private void reconcileRecord(ReconciliationCause cause) {
+  private CompletableFuture<Result> commitKey(
+      String committedKey, Instant creationTime, Function<Outcome, Result> applyOutcome) {
     try {
-      handler.reconcileRecord(record, cause);
-    } catch (Exception failure) {
-      restoreInterrupt(failure);
-      throw new KafkaException(
-          "reconcileRecord failed for offset %d of %s-%d"
-              .formatted(record.offset(), record.topic(), record.partition()),
-          failure);
+      return claims
+          .commitKey(committedKey, creationTime)
+          .thenApply(
+              outcome -> {
+                Result result = applyOutcome.apply(outcome);
+                if (outcome instanceof Unknown unknown
+                    && unknown.reason() == Unknown.Reason.REJECTED) {
+                  throw new KafkaException(
+                      "Cannot commit key '%s': %s".formatted(committedKey, unknown.detail()));
+                }
+                return result;
+              });
+    } catch (RefusedException refusal) {
+      if (!refusal.isRetriable()) {
+        throw refusal;
+      }
+      return completedFuture(Result.RETRY);
     }
   }
 
-  private void applyOutcome(String key, Outcome outcome) {
-    state =
+  private Result applyClaimOutcome(String claimKey, Outcome outcome) {
+    State next =
         outcome.<State>match(
-            committed -> new Claimed(),
+            committed -> new Claimed(committed.handle()),
             aborted ->
                 switch (aborted.reason()) {
-                  case DUPLICATE_KEY -> createUnreconciled(Reason.ALREADY_CLAIMED, null);
+                  case DUPLICATE_KEY ->
+                      aborted.keyWinner() == null
+                          ? createUnreconciled(Reason.ALREADY_CLAIMED, null)
+                          : new Duplicate(aborted.keyWinner());
                   case KEY_CLOSED -> createUnreconciled(Reason.KEY_CLOSED, null);
-                  default -> new Unclaimed(key);
+                  default -> new Unclaimed(claimKey);
                 },
             unknown ->
                 switch (unknown.reason()) {
                   case EXPIRED, OUTCOME_LOST -> createUnreconciled(Reason.CLAIM_UNVERIFIABLE, null);
-                  default -> new InDoubt(key, unknown.handle());
+                  default -> new InDoubt(claimKey, unknown.handle());
                 });
-    if (outcome instanceof Unknown unknown && unknown.reason() == Unknown.Reason.REJECTED) {
-      throw new KafkaException("Cannot claim key '%s': %s".formatted(key, unknown.detail()));
+    Result result = enterState(next);
+    return next instanceof Unclaimed || next instanceof InDoubt ? Result.RETRY : result;
+  }
+
+  /** Only this delivery commits the release, so a duplicate is its own earlier attempt. */
+  private Result applyReleaseOutcome(TransactionHandle claim, Outcome outcome) {
+    return outcome.match(
+        committed -> enterReleasedState(claim),
+        aborted ->
+            switch (aborted.reason()) {
+              case DUPLICATE_KEY -> enterReleasedState(claim);
+              case KEY_CLOSED -> enterState(createUnreconciled(Reason.KEY_CLOSED, null));
+              default -> Result.RETRY;
+            },
+        unknown ->
+            switch (unknown.reason()) {
+              case EXPIRED, OUTCOME_LOST ->
+                  enterState(createUnreconciled(Reason.CLAIM_UNVERIFIABLE, null));
+              default -> Result.RETRY;
+            });
+  }
+
+  private Result applyQueryFailure(Throwable failure, Reason reasonIfLost) {
+    if (unwrapFailure(failure) instanceof VerdictException cause) {
+      if (cause.getErrorCode() == ErrorCode.OUTCOME_LOST) {
+        return enterState(createUnreconciled(reasonIfLost, null));
+      }
+      if (cause.isRetriable()) {
+        return Result.RETRY;
+      }
+    }
+    throw new CompletionException(unwrapFailure(failure));
+  }
+
+  private Result applyCallResult(TransactionHandle claim, @Nullable Throwable failure) {
+    if (failure == null) {
+      return enterState(new Completed());
+    }
+    if (!(unwrapFailure(failure) instanceof Exception cause)) {
+      throw new CompletionException(unwrapFailure(failure));
+    }
+    return enterState(
+        cause instanceof CallNotSentException
+            ? new NotSent(claim, Instant.now())
+            : createUnreconciled(Reason.PROCESSING_FAILED, cause));
+  }
+
+  private Result applyReconciliationResult(@Nullable Throwable failure) {
+    if (failure != null) {
+      throw new KafkaException(
+          "reconcileRecord failed for offset %d of %s-%d"
+              .formatted(record.offset(), record.topic(), record.partition()),
+          unwrapFailure(failure));
+    }
+    return enterState(new Completed());
+  }
+
+  private Result enterReleasedState(TransactionHandle claim) {
+    state = new Unclaimed(Claims.getRetryKey(key, claim));
+    return Result.RELEASED;
+  }
+
+  private Result enterState(State next) {
+    state = next;
+    return next instanceof Completed ? Result.COMPLETED : Result.NEXT_STEP;
+  }
+
+  private static CompletableFuture<?> callHandler(Callable<CompletionStage<?>> call) {
+    try {
+      return call.call().toCompletableFuture();
+    } catch (Exception failure) {
+      if (failure instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
+      return CompletableFuture.failedFuture(failure);
     }
   }
 
-  private @Nullable Void applyResolveFailure(Throwable failure) {
-    if (!(failure.getCause() instanceof VerdictException cause)) {
-      throw new CompletionException(failure.getCause());
-    }
-    if (cause.getErrorCode() == ErrorCode.OUTCOME_LOST) {
-      state = createUnreconciled(Reason.CLAIM_UNVERIFIABLE, null);
-    } else if (!cause.isRetriable()) {
-      throw cause;
-    }
-    return null;
+  static Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
   }
 
   private static State createUnreconciled(Reason reason, @Nullable Exception failure) {
     return new Unreconciled(new ReconciliationCause(reason, failure));
-  }
-
-  private static void restoreInterrupt(Exception failure) {
-    if (failure instanceof InterruptedException) {
-      Thread.currentThread().interrupt();
-    }
   }
 }

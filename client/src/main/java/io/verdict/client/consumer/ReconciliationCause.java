@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 public record ReconciliationCause(Reason reason, @Nullable Exception failure) {
   /** The kinds of cause. */
   public enum Reason {
-    /** The key was claimed by a consumer that did not finish its poll, or for another record. */
+    /**
+     * The key was claimed by a consumer that did not store its completion, or for another record.
+     */
     ALREADY_CLAIMED,
     /** {@link RecordHandler#processRecord} threw. */
     PROCESSING_FAILED,

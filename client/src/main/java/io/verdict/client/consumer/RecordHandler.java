@@ -11,7 +11,10 @@ public interface RecordHandler<K, V> {
    */
   String getIdempotencyKey(ConsumerRecord<K, V> record);
 
-  /** Performs the side effect. Across all consumers, this is called at most once per key. */
+  /**
+   * Performs the side effect. Across all consumers, this is called at most once per key, apart from
+   * the calls that throw {@link CallNotSentException}.
+   */
   void processRecord(ConsumerRecord<K, V> record) throws Exception;
 
   /**

@@ -2,14 +2,22 @@ package io.verdict.client.consumer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import io.verdict.client.Committed;
+import io.verdict.client.KeyCoverage;
+import io.verdict.client.KeyStatus;
 import io.verdict.client.MockVerdictProducer;
 import io.verdict.client.OutcomeProducer;
+import io.verdict.client.OutcomeResolver;
 import io.verdict.client.TopicDescription;
+import io.verdict.client.Transaction;
 import io.verdict.client.Unknown;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.metadata.TimestampedIds;
 import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Handle;
+import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.Limits;
 import java.io.EOFException;
 import java.io.IOException;
@@ -18,15 +26,24 @@ import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
@@ -39,6 +56,7 @@ import org.apache.kafka.common.errors.RecordDeserializationException;
 import org.apache.kafka.common.errors.RecordDeserializationException.DeserializationExceptionOrigin;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -51,12 +69,21 @@ class AtMostOnceConsumerTest {
   private static final TopicPartition PARTITION = new TopicPartition("orders", 0);
   private static final TopicPartition OTHER_PARTITION = new TopicPartition("orders", 1);
 
-  private final MockVerdictProducer<String, String> cluster = new MockVerdictProducer<>();
-  private final MockConsumer<String, String> rangeStore = new MockConsumer<>("earliest");
-  private final List<String> calls = new ArrayList<>();
+  private MockVerdictProducer<String, String> cluster = new MockVerdictProducer<>();
+  private final MockConsumer<String, String> rangeStore =
+      new MockConsumer<>("earliest") {
+        @Override
+        public void close() {} // The next consumer reads the same offsets.
+      };
+  private final List<String> calls = new CopyOnWriteArrayList<>();
   private final List<String> failingCalls = new ArrayList<>();
   private MockConsumer<String, String> source;
-  private OutcomeProducer<?, ?> producer = cluster;
+  private final List<String> unsentCalls = new ArrayList<>();
+  private final Queue<Map.Entry<String, Handle>> attempts = new ConcurrentLinkedQueue<>();
+  private final Map<Long, CompletableFuture<Boolean>> callResults = new ConcurrentHashMap<>();
+  private Instant keyHorizon = Instant.MIN;
+  private long nowNanos;
+  private int finishedCount;
   private Optional<UUID> topicId = Optional.of(createId(0));
   private UUID clusterId = createId(0);
   private final RecordHeaders headers = new RecordHeaders();
@@ -256,7 +283,7 @@ class AtMostOnceConsumerTest {
     assertThat(source.committed(Set.of(PARTITION))).isEmpty();
     finishPoll(consumer);
 
-    assertThat(calls).containsExactly("ALREADY_CLAIMED a", "process b", "ALREADY_CLAIMED a");
+    assertThat(calls).containsExactly("ALREADY_CLAIMED a", "ALREADY_CLAIMED a", "process b");
     assertThat(source.committed(Set.of(PARTITION)).get(PARTITION).offset()).isEqualTo(2);
   }
 
@@ -324,9 +351,10 @@ class AtMostOnceConsumerTest {
   @Test
   void detectsARestoreBetweenTwoAttemptsOfAClaim() {
     timestamp = Instant.now().plusSeconds(600).toEpochMilli();
-    forgetEarlierKeys().abortNextCommit(AbortReason.TIMED_OUT);
+    cluster.abortNextCommit(AbortReason.TIMED_OUT);
     AtMostOnceConsumer<String, String> consumer = openConsumer(0, "a");
     assertThat(consumer.processRecords(Duration.ZERO)).isZero();
+    forgetEarlierKeys();
     partitionEpoch += Limits.SKIPPED_EPOCH_COUNT;
 
     finishPoll(consumer);
@@ -379,6 +407,7 @@ class AtMostOnceConsumerTest {
     AtMostOnceConsumer<String, String> consumer = openConsumer(0, "a");
     finishPoll(consumer);
     topicId = Optional.of(createId(1));
+    nowNanos += Duration.ofSeconds(5).toNanos();
 
     assertThat(consumer.processRecords(Duration.ZERO)).isZero();
 
@@ -534,6 +563,165 @@ class AtMostOnceConsumerTest {
         .hasMessageContaining(name);
   }
 
+  @Test
+  void claimsARecordOnlyWhenTheExecutorRunsItsTask() {
+    List<Runnable> queuedTasks = new ArrayList<>();
+    executor = queuedTasks::add;
+    openConsumer(0, "a", "b").processRecords(Duration.ZERO);
+    queuedTasks.get(0).run();
+
+    executor = Runnable::run;
+    finishPoll(openConsumer(0, "a", "b"));
+
+    assertThat(calls).containsExactly("process a", "ALREADY_CLAIMED a", "process b");
+  }
+
+  @Test
+  void storesEachSlowSynchronousCallBeforeTheNext() {
+    afterCall = () -> nowNanos += Duration.ofMillis(200).toNanos();
+
+    assertThat(openConsumer(0, "a", "b").processRecords(Duration.ZERO)).isOne();
+
+    assertThat(calls).containsExactly("process a");
+    assertThat(getGroupOffset()).isOne();
+  }
+
+  @Test
+  void passesASlowCallExceptWithItsKeyAndStoresTheLaterCompletions() {
+    List.of(1L, 2L, 3L).forEach(offset -> getCallResult(offset).complete(true));
+    var consumer = openAsyncConsumer(10, "a", "b", "a", "c");
+    waitUntil(consumer, () -> assertThat(finishedCount).isEqualTo(2));
+    assertThat(calls).containsExactlyInAnyOrder("process a0", "process b1", "process c3");
+    assertThat(getGroupOffset()).isZero();
+    calls.clear();
+
+    // The first consumer has crashed.
+    waitUntil(
+        openAsyncConsumer(10, "a", "b", "a", "c"), () -> assertThat(finishedCount).isEqualTo(6));
+
+    assertThat(calls).containsExactly("ALREADY_CLAIMED a0", "process a2");
+    assertThat(getGroupOffset()).isEqualTo(4);
+  }
+
+  @Test
+  void claimsNoMoreRecordsThanTheLimitUntilACompletionIsStored() {
+    var consumer = openAsyncConsumer(2, "a", "b", "c", "d");
+    waitForCalls(consumer, "process a0", "process b1");
+    assertThat(attempts).hasSize(2);
+
+    getCallResult(1).complete(true);
+    waitForCalls(consumer, "process a0", "process b1", "process c2");
+
+    assertThat(finishedCount).isOne();
+    assertThat(attempts).hasSize(3);
+  }
+
+  @Test
+  void keepsCompletionsInFlightWhileTheyExceedTheOffsetsMetadata() {
+    String[] keys = IntStream.range(0, 2_400).mapToObj(index -> index + "-").toArray(String[]::new);
+    LongStream.range(0, 1_200).forEach(index -> getCallResult(2 * index + 1).complete(true));
+    var consumer = openAsyncConsumer(keys.length, keys);
+    waitUntil(consumer, () -> assertThat(calls).hasSize(keys.length));
+    waitUntil(consumer, () -> assertThat(finishedCount).isGreaterThan(900));
+
+    assertThat(finishedCount).isLessThan(1_000);
+    assertThat(source.committed(Set.of(PARTITION)).get(PARTITION).metadata())
+        .hasSizeLessThan(4_097);
+    callResults.values().forEach(result -> result.complete(true));
+    waitUntil(consumer, () -> assertThat(finishedCount).isEqualTo(keys.length));
+  }
+
+  @Test
+  void pausesAPartitionWhoseRecordsWaitForOneKey() {
+    var consumer = openAsyncConsumer(10, Collections.nCopies(1_001, "a").toArray(String[]::new));
+    waitUntil(consumer, () -> assertThat(source.paused()).containsExactly(PARTITION));
+
+    getCallResult(0).complete(true);
+
+    waitUntil(consumer, () -> assertThat(source.paused()).isEmpty());
+  }
+
+  @Test
+  void handlesARecordThatReplacedOneBeyondAnIncompleteRecord() {
+    getCallResult(1).complete(true);
+    waitUntil(openAsyncConsumer(10, "a", "b"), () -> assertThat(finishedCount).isOne());
+    calls.clear();
+    leaderEpoch++;
+
+    finishPoll(openConsumer(0, "c", "d"));
+
+    assertThat(calls).containsExactly("process c", "process d");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void waitsForTheCallsInFlightBeforeItReleasesAPartition(boolean isClosing) {
+    var consumer = openAsyncConsumer(1, "a", "b");
+    waitForCalls(consumer, "process a0");
+    CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS)
+        .execute(() -> getCallResult(0).complete(true));
+
+    if (isClosing) {
+      consumer.close();
+    } else {
+      source.rebalance(List.of());
+    }
+
+    assertThat(attempts).hasSize(1);
+    waitForCalls(openAsyncConsumer(1, "a", "b"), "process a0", "process b1");
+  }
+
+  @Test
+  void retriesAnUnsentCallAfterABackoffAlsoWithTheLongestKey() {
+    String key = "\uD83D\uDCB3".repeat(63) + "abc";
+    unsentCalls.addAll(List.of("process " + key, "process " + key));
+    var consumer = openConsumer(0, key, "b");
+
+    assertThat(consumer.processRecords(Duration.ZERO)).isOne();
+    assertThat(calls).containsExactly("process " + key, "process b");
+    finishPoll(consumer);
+
+    assertThat(calls)
+        .containsExactly("process " + key, "process b", "process " + key, "process " + key);
+  }
+
+  @Test
+  void sendsOneCallIfASuccessorClaimsAReleasedKey() {
+    unsentCalls.add("process a");
+    afterCall = () -> cluster.dropNextCommitResponse(); // That of the release.
+    var paused = openConsumer(0, "a");
+    paused.processRecords(Duration.ZERO);
+    afterCall = () -> {};
+    nowNanos += Duration.ofMillis(50).toNanos();
+    paused.processRecords(Duration.ZERO);
+
+    finishPoll(openConsumer(0, "a"));
+    finishPoll(paused);
+
+    assertThat(calls).containsExactly("process a", "process a", "ALREADY_CLAIMED a");
+  }
+
+  @Test
+  void reconcilesAnUnsentCallWhoseReleaseDidNotCommit() {
+    unsentCalls.add("process a");
+    afterCall = () -> cluster.dropNextCommitRequest(Unknown.Reason.TIMED_OUT);
+    openConsumer(0, "a").processRecords(Duration.ZERO);
+    afterCall = () -> {};
+
+    finishPoll(openConsumer(0, "a"));
+
+    assertThat(calls).containsExactly("process a", "ALREADY_CLAIMED a");
+  }
+
+  @Test
+  void reconcilesACallThatTimedOut() {
+    getCallResult(0).completeExceptionally(new HttpTimeoutException("Injected"));
+
+    waitForCalls(openAsyncConsumer(1, "a"), "process a0", "PROCESSING_FAILED a0");
+
+    assertThat(attempts).hasSize(1);
+  }
+
   private void failDeserialization(Exception cause) {
     source.setPollException(
         new RecordDeserializationException(
@@ -553,25 +741,66 @@ class AtMostOnceConsumerTest {
     cluster.commitTransaction(cluster.beginTransaction(key));
   }
 
-  private static void finishPoll(AtMostOnceConsumer<String, String> consumer) {
-    assertThat(
-            IntStream.range(0, 10).anyMatch(attempt -> consumer.processRecords(Duration.ZERO) > 0))
-        .isTrue();
+  /** Runs the consumer until it has finished what needs no further result of the handler. */
+  private void finishPoll(AtMostOnceConsumer<String, String> consumer) {
+    int recordCount = 0;
+    for (int attempt = 0; attempt < 20; attempt++) {
+      nowNanos += Duration.ofMillis(50).toNanos();
+      recordCount += consumer.processRecords(Duration.ZERO);
+    }
+    assertThat(recordCount).isPositive();
+  }
+
+  private void waitForCalls(AtMostOnceConsumer<String, String> consumer, String... expectedCalls) {
+    waitUntil(consumer, () -> assertThat(calls).containsExactlyInAnyOrder(expectedCalls));
+  }
+
+  private void waitUntil(AtMostOnceConsumer<String, String> consumer, Runnable assertion) {
+    await()
+        .pollInSameThread()
+        .pollInterval(Duration.ofMillis(1))
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () -> {
+              nowNanos += Duration.ofMillis(50).toNanos();
+              finishedCount += consumer.processRecords(Duration.ZERO);
+              assertion.run();
+            });
+  }
+
+  private long getGroupOffset() {
+    return source.committed(Set.of(PARTITION)).get(PARTITION).offset();
   }
 
   private AtMostOnceConsumer<String, String> openConsumer(long startOffset, String... keys) {
+    return openConsumer(new BlockingHandler<>(new Handler()), executor, 500, startOffset, keys);
+  }
+
+  private AtMostOnceConsumer<String, String> openAsyncConsumer(
+      int maxInFlightCount, String... keys) {
+    return openConsumer(new AsyncHandler(), null, maxInFlightCount, 0, keys);
+  }
+
+  private AtMostOnceConsumer<String, String> openConsumer(
+      AsyncRecordHandler<String, String> handler,
+      @Nullable Executor blockingExecutor,
+      int maxInFlightCount,
+      long startOffset,
+      String... keys) {
     source = createGroup();
     var consumer =
         new AtMostOnceConsumer<>(
-            source,
-            rangeStore,
-            producer,
-            cluster,
-            clusterId,
-            topic -> topicId.map(this::describeTopic),
+            new AtMostOnceConsumer.Clients<>(
+                source,
+                rangeStore,
+                new Claims(createProducer(), createResolver(), this::lookupKey),
+                clusterId,
+                topic -> topicId.map(this::describeTopic)),
             List.of("orders"),
-            new Handler(),
-            executor);
+            handler,
+            blockingExecutor,
+            maxInFlightCount,
+            () -> nowNanos);
     source.rebalance(List.of(PARTITION));
     source.updateBeginningOffsets(Map.of(PARTITION, 0L));
     source.seek(PARTITION, startOffset);
@@ -648,22 +877,75 @@ class AtMostOnceConsumerTest {
   }
 
   /** Models a cluster that has forgotten every key that was created before now. */
-  private MockVerdictProducer<String, String> forgetEarlierKeys() {
-    Instant horizon = Instant.now();
-    MockVerdictProducer<String, String> empty = new MockVerdictProducer<>();
-    producer =
-        (OutcomeProducer<?, ?>)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {OutcomeProducer.class},
-                (proxy, method, arguments) -> {
-                  if (arguments[arguments.length - 1] instanceof Instant creationTime
-                      && creationTime.isBefore(horizon)) {
-                    empty.dropNextCommitRequest(Unknown.Reason.EXPIRED);
-                  }
-                  return method.invoke(empty, arguments);
-                });
-    return empty;
+  private void forgetEarlierKeys() {
+    keyHorizon = Instant.now();
+    cluster = new MockVerdictProducer<>();
+    attempts.clear();
+  }
+
+  /** Records each key's attempts, and leaves the cluster open for the next consumer. */
+  private OutcomeProducer<?, ?> createProducer() {
+    return (OutcomeProducer<?, ?>) createClient(OutcomeProducer.class);
+  }
+
+  private OutcomeResolver createResolver() {
+    return (OutcomeResolver) createClient(OutcomeResolver.class);
+  }
+
+  private Object createClient(Class<?> type) {
+    return Proxy.newProxyInstance(
+        getClass().getClassLoader(),
+        new Class<?>[] {type},
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("close")) {
+            return null;
+          }
+          if (!(arguments[arguments.length - 1] instanceof Instant creationTime)) {
+            return method.invoke(cluster, arguments);
+          }
+          if (creationTime.isBefore(keyHorizon)) {
+            cluster.dropNextCommitRequest(Unknown.Reason.EXPIRED);
+          }
+          String key = (String) arguments[0];
+          Transaction transaction = cluster.beginTransaction(key);
+          attempts.add(Map.entry(key, transaction.getHandle()));
+          return transaction;
+        });
+  }
+
+  private CompletableFuture<KeyStatus> lookupKey(String key) {
+    boolean isCommitted =
+        attempts.stream()
+            .filter(attempt -> attempt.getKey().equals(key))
+            .anyMatch(attempt -> cluster.resolveOutcome(attempt.getValue()) instanceof Committed);
+    KeyState state = isCommitted ? KeyState.COMMITTED : KeyState.NOT_FOUND;
+    return CompletableFuture.completedFuture(
+        new KeyStatus(key, state, null, 0, 0, Duration.ZERO, KeyCoverage.COMPLETE));
+  }
+
+  /** A call ends when the test completes its entry of {@link #callResults}. */
+  private final class AsyncHandler implements AsyncRecordHandler<String, String> {
+    @Override
+    public String getIdempotencyKey(ConsumerRecord<String, String> record) {
+      return record.key() + record.offset();
+    }
+
+    @Override
+    public CompletionStage<?> processRecord(ConsumerRecord<String, String> record) {
+      calls.add("process " + getIdempotencyKey(record));
+      return getCallResult(record.offset());
+    }
+
+    @Override
+    public CompletionStage<?> reconcileRecord(
+        ConsumerRecord<String, String> record, ReconciliationCause cause) {
+      calls.add(cause.reason() + " " + getIdempotencyKey(record));
+      return CompletableFuture.completedFuture(null);
+    }
+  }
+
+  private CompletableFuture<Boolean> getCallResult(long offset) {
+    return callResults.computeIfAbsent(offset, unused -> new CompletableFuture<>());
   }
 
   private final class Handler implements RecordHandler<String, String> {
@@ -686,6 +968,9 @@ class AtMostOnceConsumerTest {
     private void recordCall(String call) throws IOException {
       calls.add(call);
       afterCall.run();
+      if (unsentCalls.remove(call)) {
+        throw new CallNotSentException("Injected", null);
+      }
       if (failingCalls.remove(call)) {
         throw new IOException("Injected");
       }
