@@ -30,6 +30,9 @@ final class RunContext {
   private final @Nullable Consumer<String> traceOutput;
   private final Map<String, Long> counters = new TreeMap<>();
 
+  /** The nodes are assigned to this many racks in turn. With 0 they have none. */
+  int rackCount;
+
   RunContext(long seed, @Nullable Consumer<String> traceOutput) {
     this.simulator = new Simulator(seed);
     this.random = simulator.getRandom();

@@ -63,7 +63,7 @@ final class SimulatedCluster {
               controllerAddresses,
               address,
               address,
-              null,
+              context.rackCount == 0 ? null : "rack" + nodeId % context.rackCount,
               plan.shardCount(),
               Timing.DEFAULT);
       nodes.add(new SimulatedNode(context, config, plan.components()));

@@ -259,23 +259,6 @@ class KafkaRedirectionTest {
     assertThat(awaitLeaderId(requestMetadata(findFollower()))).isEqualTo(leader.getNodeId());
   }
 
-  @Test
-  void consumerRefreshesOnlyOnceTheRestOfAFailingRackCanBeKnown() {
-    Exchange fetch = startParkedFetch();
-    findFollower().killProcess();
-    scenario.cluster.brokers.stream()
-        .filter(node -> node.findPartition(partition.groupId()) == null)
-        .findFirst()
-        .orElseThrow()
-        .killProcess();
-
-    scenario.runFor(ofMillis(80));
-
-    assertThat(fetch.response).isNull();
-    assertThat(fetch.awaitResponse(ofMillis(100)).errorCounts())
-        .containsKey(Errors.NOT_LEADER_OR_FOLLOWER);
-  }
-
   private SimulatedNode findFollower() {
     return scenario.cluster.brokers.stream()
         .filter(node -> !node.equals(leader) && node.findPartition(partition.groupId()) != null)

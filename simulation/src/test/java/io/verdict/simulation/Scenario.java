@@ -34,6 +34,11 @@ final class Scenario {
   private int nextProducerNumber = 1_000;
 
   Scenario(ClusterPlan plan) {
+    this(plan, /* rackCount= */ 0);
+  }
+
+  private Scenario(ClusterPlan plan, int rackCount) {
+    context.rackCount = rackCount;
     simulation = new ClusterSimulation(context, plan);
     cluster = simulation.cluster;
   }
@@ -43,7 +48,11 @@ final class Scenario {
   }
 
   static Scenario startCluster(ClusterPlan plan) {
-    Scenario scenario = new Scenario(plan);
+    return startCluster(plan, /* rackCount= */ 0);
+  }
+
+  static Scenario startCluster(ClusterPlan plan, int rackCount) {
+    Scenario scenario = new Scenario(plan, rackCount);
     // The topics must not be placed before every broker has registered.
     scenario.simulation.setInterceptor(
         (source, target, message) ->

@@ -31,14 +31,14 @@ public record NodeTiming(Timing timing) {
     return 6 * timing.getDurableResponseNanos();
   }
 
-  /** Returns how long a metadata request waits for the successors of a disconnected broker. */
+  /** Returns how long a metadata request waits for the successors of a suspected broker. */
   public long getFailoverTimeoutNanos() {
     return timing.getDurableResponseNanos();
   }
 
-  /** Returns the time between the first and the last demotion of brokers that fail together. */
-  public long getDetectionSpreadNanos() {
-    return 2 * new ReplicationTiming(timing).getProbeIntervalNanos();
+  /** Returns how often such a request checks whether a suspected broker has answered. */
+  public long getFailoverPollNanos() {
+    return timing.getRoundTripNanos() / 20;
   }
 
   /** Returns how long a broker waits for the close that follows an abandoned Kafka request. */

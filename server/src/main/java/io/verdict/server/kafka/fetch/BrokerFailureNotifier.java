@@ -1,10 +1,9 @@
 package io.verdict.server.kafka.fetch;
 
-import com.google.common.collect.Sets;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
-import io.verdict.protocol.timing.NodeTiming;
+import io.verdict.server.kafka.common.FailoverQueue;
 import io.verdict.server.runtime.LoopContext;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,15 +21,15 @@ final class BrokerFailureNotifier implements ClusterView.Listener {
   private static final long NOTIFICATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final LoopContext context;
+  private final FailoverQueue failovers;
   private final Set<FetchSession> sessions = new LinkedHashSet<>();
 
-  /** Those about which the sessions have not been notified yet. */
-  private final Set<Integer> failedBrokerIds = new LinkedHashSet<>();
-
+  private boolean isNotificationPending;
   private Set<Integer> liveBrokerIds = Set.of();
   private Set<Integer> servingBrokerIds = Set.of();
 
-  BrokerFailureNotifier(LoopContext context) {
+  BrokerFailureNotifier(LoopContext context, FailoverQueue failovers) {
+    this.failovers = failovers;
     this.context = context;
     context.cluster().addListener(this);
   }
@@ -55,31 +54,20 @@ final class BrokerFailureNotifier implements ClusterView.Listener {
             .collect(Collectors.toSet());
     servingBrokerIds =
         liveBrokerIds.stream().filter(metadata::isInService).collect(Collectors.toSet());
-    boolean wasScheduled = !failedBrokerIds.isEmpty();
-    failedBrokerIds.addAll(Sets.difference(previousLiveIds, liveBrokerIds));
-    if (changedGroupIds.length > 0) {
-      failedBrokerIds.addAll(Sets.difference(previousServingIds, servingBrokerIds));
-    }
-    if (!wasScheduled && !failedBrokerIds.isEmpty()) {
-      context.loop().schedule(NOTIFICATION_DELAY_NANOS, this::awaitFurtherFailures);
-    }
-  }
-
-  /**
-   * A rack's brokers are demoted one by one. A client that refreshed in between would refresh again
-   * after its backoff, from a random listed broker, and wait for a silent one until its timeout.
-   */
-  private void awaitFurtherFailures() {
-    if (failedBrokerIds.size() == 1) {
-      notifySessions();
-    } else {
-      NodeTiming timing = new NodeTiming(context.cluster().getTiming());
-      context.loop().schedule(timing.getDetectionSpreadNanos(), this::notifySessions);
+    boolean hasFailure =
+        !liveBrokerIds.containsAll(previousLiveIds)
+            || (changedGroupIds.length > 0 && !servingBrokerIds.containsAll(previousServingIds));
+    if (hasFailure && !isNotificationPending) {
+      isNotificationPending = true;
+      context
+          .loop()
+          .schedule(
+              NOTIFICATION_DELAY_NANOS, () -> failovers.runAfterFailover(this::notifySessions));
     }
   }
 
   private void notifySessions() {
-    failedBrokerIds.clear();
+    isNotificationPending = false;
     List.copyOf(sessions).forEach(FetchSession::requestMetadataRefresh);
   }
 }

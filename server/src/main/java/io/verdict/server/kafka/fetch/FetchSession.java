@@ -3,6 +3,7 @@ package io.verdict.server.kafka.fetch;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.security.Operation;
 import io.verdict.server.kafka.connection.ConnectionAttachment;
+import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.PartitionKey;
@@ -55,7 +56,7 @@ final class FetchSession implements ConnectionAttachment {
   private final FetchNode node;
   private final BrokerFailureNotifier failureNotifier;
   private final ProxyWatcher proxyWatcher;
-  private final Runnable closeIfUnwritable;
+  private final KafkaConnection connection;
   private final EventLoop.Timer idleTimer;
 
   /** One per loop, so that a lagging consumer's partitions on one loop cannot starve the others. */
@@ -102,18 +103,17 @@ final class FetchSession implements ConnectionAttachment {
     }
   }
 
-  /** {@code closeIfUnwritable} closes the connection if its client has not read a response. */
   FetchSession(
       KafkaLoop loop,
       FetchNode node,
       BrokerFailureNotifier failureNotifier,
       ProxyWatcher proxyWatcher,
-      Runnable closeIfUnwritable) {
+      KafkaConnection connection) {
     this.loop = loop;
     this.node = node;
     this.failureNotifier = failureNotifier;
     this.proxyWatcher = proxyWatcher;
-    this.closeIfUnwritable = closeIfUnwritable;
+    this.connection = connection;
     int loopCount = loop.getContext().loopCount();
     for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
       budgets.add(
@@ -467,6 +467,16 @@ final class FetchSession implements ConnectionAttachment {
     return response.getResponse();
   }
 
+  private boolean haveAllPartitionsMoved() {
+    int ownId = loop.getContext().identity().nodeId();
+    return !partitions.isEmpty()
+        && partitions.values().stream()
+            .allMatch(
+                partition ->
+                    partition.groupId != PartitionKey.NO_GROUP
+                        && loop.getContext().cluster().getLeaderId(partition.groupId) != ownId);
+  }
+
   private void stopIfIdle() {
     if (fetch == null && !hasRecentFetch) {
       if (!isIdle) {
@@ -480,7 +490,11 @@ final class FetchSession implements ConnectionAttachment {
       }
       if (loop.node.responseBudget.isNearlyExhausted()) {
         // Unread responses would keep their memory from the other consumers for minutes.
-        closeIfUnwritable.run();
+        connection.closeIfUnwritable();
+      }
+      if (connection.isJavaClient() && haveAllPartitionsMoved()) {
+        // That client requests metadata on an idle connection, also while its broker is silent.
+        connection.closeAfterFlush();
       }
     }
     hasRecentFetch = false;

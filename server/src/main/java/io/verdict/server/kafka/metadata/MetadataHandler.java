@@ -10,6 +10,7 @@ import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
+import io.verdict.server.kafka.common.FailoverQueue;
 import io.verdict.server.kafka.common.KafkaTables;
 import io.verdict.server.kafka.common.KafkaTypes;
 import io.verdict.server.kafka.connection.ApiHandler;
@@ -44,9 +45,9 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
   private final FailoverQueue failovers;
   private final MetadataCache cache = new MetadataCache();
 
-  MetadataHandler(KafkaLoop loop) {
+  MetadataHandler(KafkaLoop loop, FailoverQueue failovers) {
     this.loop = loop;
-    failovers = new FailoverQueue(loop.getEventLoop(), loop.getContext().cluster());
+    this.failovers = failovers;
   }
 
   @Override

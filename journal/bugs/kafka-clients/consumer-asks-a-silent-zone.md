@@ -1,0 +1,17 @@
+# Java consumers waited out a silent zone
+
+- **Found by:** a run of the sale, in which commits continued through a 25 s isolation and the median delivery was 21 s late.
+- **Method:** the simulator's consumer model had neither backoffs nor Kafka's choice of a node. `StockConsumer` now runs Kafka's own `ClassicKafkaConsumer` and `NetworkClient` on the simulated network.
+  With 12 brokers and 8 consumers, some consumer waited for the end of the silence in 5 of the 14 zone losses that moved a partition.
+- **How the client chooses** (`NetworkClient.leastLoadedNode` and `Metadata.timeToAllowUpdate` of 4.4.0): it has one metadata request in flight, and sends it to a connected broker without a request in flight, or else to any connected one.
+  While a refresh is due it sends no fetch, so the broker that has just reported an error is idle and gets the request. But a refresh within 100 ms of the last one waits for a timer.
+  By then every broker has a fetch, and a silent one is as likely as any other. Nothing but `request.timeout.ms` ends that request.
+- **First cause:** a rack's brokers are demoted in two or three metadata entries. If the first entry named one broker, the consumers were notified at once, got an answer that listed the others, and asked again by timer.
+- **Fix:** a broker that sees a failure pings three brokers of that rack. It holds the notification and all metadata answers until one of them responds, the whole rack is out of service, or 500 ms have passed (`FailoverQueue`).
+  A single failure costs one round trip. This replaces a fixed delay of 100 ms after an entry with several failures, which was shorter than the gap between two entries under jitter.
+- **Second cause:** a consumer keeps its connection to a former leader. That connection is always idle, so it wins against the notifying broker half of the time.
+- **Fix:** a broker closes a Java client's idle fetch connection once it leads none of the session's partitions. A return of the leaderships then costs a new connection.
+- **Result:** in 21 further losses that moved partitions, 2 had a stalled consumer. In the one that was traced, that consumer had no fetch at a healthy broker, which [no broker can change](consumer-waits-for-paused-broker.md).
+- **Rejected:** leader hints in a fetch response are accepted only for partitions of that session. `REBOOTSTRAP_REQUIRED` would close the stuck connection, but it is the answer to the request that is stuck.
+- **Open:** several simultaneous failures without racks, or of a part of one rack, can still give an incomplete first answer. So can an idle connection that never carried a fetch. librdkafka was not examined.
+- **Test:** `StockConsumerFailoverTest`. It replaces `KafkaRedirectionTest.consumerRefreshesOnlyOnceTheRestOfAFailingRackCanBeKnown`, which checked the fixed delay.

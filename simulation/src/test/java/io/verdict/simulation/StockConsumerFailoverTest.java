@@ -1,0 +1,78 @@
+package io.verdict.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Kafka's Java consumers, with a request timeout of 30 s, leave silent brokers. */
+class StockConsumerFailoverTest {
+  private static final int CONSUMER_COUNT = 16;
+  private static final int PARTITION_COUNT = 9;
+
+  private final Scenario scenario =
+      Scenario.startCluster(ClusterPlan.createDefault(3, 9, PARTITION_COUNT), /* rackCount= */ 3);
+  private final List<SimulatedNode> rack =
+      scenario.cluster.brokers.stream().filter(node -> node.getNodeId() % 3 == 0).toList();
+  private final int[] recordCounts = new int[CONSUMER_COUNT];
+
+  @BeforeEach
+  void startConsumers() {
+    List<TopicPartition> partitions =
+        IntStream.range(0, PARTITION_COUNT)
+            .mapToObj(index -> new TopicPartition(Topics.PERMANENT.get(0), index))
+            .toList();
+    for (int index = 0; index < CONSUMER_COUNT; index++) {
+      int consumerIndex = index;
+      new StockConsumer(
+          scenario.context,
+          scenario.cluster,
+          "consumer" + index,
+          partitions,
+          record -> recordCounts[consumerIndex]++);
+    }
+    assertDeliveryAfter(ofSeconds(4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  void leavesARackWhoseBrokersAreDemotedInTurn(int spreadMillis) {
+    scenario.network.isolateHost(rack.get(0).getHost());
+    scenario.runFor(ofMillis(spreadMillis));
+    rack.forEach(node -> scenario.network.isolateHost(node.getHost()));
+
+    assertDeliveryAfter(ofMillis(600));
+  }
+
+  @Test
+  void asksNoSilentBrokerThatItHasLeftEarlier() {
+    rack.get(0).getProcess().pauseFor(ofSeconds(2));
+    scenario.runFor(ofSeconds(8));
+    // The refresh after this failure lists the first broker again.
+    scenario.cluster.brokers.get(4).killProcess();
+    scenario.cluster.brokers.get(4).startProcess();
+    assertDeliveryAfter(ofSeconds(8));
+
+    rack.forEach(node -> scenario.network.isolateHost(node.getHost()));
+
+    assertDeliveryAfter(ofMillis(600));
+  }
+
+  /** Writes one record to each partition after {@code delay}, which every consumer must get. */
+  private void assertDeliveryAfter(Duration delay) {
+    int expectedCount = recordCounts[0] + PARTITION_COUNT;
+    SimulatedProducer producer = scenario.openProducer();
+    scenario.runFor(delay);
+    scenario.commitTransaction(producer);
+    scenario.runFor(ofMillis(200));
+    assertThat(recordCounts).containsOnly(expectedCount);
+  }
+}
