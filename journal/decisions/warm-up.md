@@ -14,7 +14,7 @@ A node that starts without traffic runs three scratch nodes, two producers and a
 | Real sockets, files and RocksDB | Netty's and the JDK's code is much of what gets compiled, and substitutes would make its call sites polymorphic |
 | Only the first scratch node has the other role | A broker then spends little on the shards' replication, and a controller little on the partitions' |
 | The node serves meanwhile, and `/ready` does not wait | A quorum or a resolution must never wait for it |
-| One MiB in the node's own WAL ends it | A node that restarts into a loaded cluster needs its processors to catch up, and that traffic compiles the same code. So such a node skips the warm-up, and its leader's code stays cold until it leads |
+| 64 KiB in the node's own WAL end it | With 1 MiB, a controller under 300 commits/s ran its whole warm-up. A node that restarts into a loaded cluster needs its processors to catch up, and that traffic compiles the same code. So such a node skips the warm-up, and its leader's code stays cold until it leads |
 | Bound sockets reserve the ports | Otherwise a scratch node could connect to a port that another process had taken |
 
 ## Results

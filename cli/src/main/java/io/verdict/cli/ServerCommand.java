@@ -31,12 +31,14 @@ final class ServerCommand implements Callable<Integer> {
     boolean isWarmUpEnabled = settings.getBoolean(Setting.WARM_UP_ENABLE);
     ServerProcess server = new ServerProcess(settings, baseDirectory);
     Runtime.getRuntime().addShutdownHook(new Thread(server::prepareExit, "shutdown"));
+    WarmUp warmUp =
+        new WarmUp(
+            server.getNode(),
+            NodeConfig.parseSettings(settings).roles(),
+            baseDirectory.resolve(settings.getText(Setting.DATA_DIR)));
+    warmUp.deleteScratchDirectory();
     if (isWarmUpEnabled) {
-      new WarmUp(
-              server.getNode(),
-              NodeConfig.parseSettings(settings).roles(),
-              baseDirectory.resolve(settings.getText(Setting.DATA_DIR)))
-          .runWarmUp();
+      warmUp.runWarmUp();
     }
     Thread.currentThread().join();
     return ExitCode.SUCCESS;

@@ -101,6 +101,7 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     assertThat(pendingHeaders).as("unanswered commits").isEmpty();
     assertThat(errors)
         .filteredOn(error -> error != Errors.NONE)
+        .isSubsetOf(Errors.COORDINATOR_LOAD_IN_PROGRESS)
         .hasSizeLessThanOrEqualTo(maxErrorCount);
     assertThat(fetchOffset(other)).isEqualTo(100);
   }

@@ -29,7 +29,7 @@ public final class WarmUp {
   private static final Duration START_DELAY = Duration.ofSeconds(1);
 
   /** A node that has logged this much since it began to serve is not idle. */
-  private static final long MAX_WAL_BYTES = 1 << 20;
+  private static final long MAX_WAL_BYTES = 64 << 10;
 
   /** With less of either, the node must not share it. */
   private static final long MIN_USABLE_BYTES = 4L << 30;
@@ -65,7 +65,6 @@ public final class WarmUp {
 
   /** Returns the number of commits. */
   private int runLoad() throws IOException, InterruptedException {
-    deleteScratchDirectory();
     var unused = node.getServingLoops().join();
     startWalPosition = node.getStorage().getSyncedWalPosition();
     if (dataDirectory.toFile().getUsableSpace() < MIN_USABLE_BYTES
@@ -99,7 +98,8 @@ public final class WarmUp {
     return node.getStorage().getSyncedWalPosition() - startWalPosition < MAX_WAL_BYTES;
   }
 
-  private void deleteScratchDirectory() throws IOException {
+  /** An exit during a warm-up leaves its files behind. */
+  public void deleteScratchDirectory() throws IOException {
     if (Files.exists(scratchDirectory)) {
       MoreFiles.deleteRecursively(scratchDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
