@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       LossCommand.class,
       TopicCommand.class,
       BrokerCommand.class,
+      ClientsCommand.class,
       UserCommand.class,
       AclCommand.class,
       TransactionCommand.class,

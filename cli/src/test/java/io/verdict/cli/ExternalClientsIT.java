@@ -15,6 +15,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -142,6 +143,32 @@ class ExternalClientsIT {
       assertThat(getLines(consumeInGroup(client, groupId, "read_uncommitted", "1048576")))
           .isEqualTo(StockClients.getCommittedValues(OUTCOMES, 7));
       commit.join();
+    }
+  }
+
+  @Test
+  void throttlesAndListsAHeavyClient() throws Exception {
+    runTool("ConfigCommand", "--alter --client bulk --add-config producer_byte_rate=20000");
+    assertThat(runTool("ConfigCommand", "--describe --client bulk"))
+        .anyMatch(line -> line.contains("producer_byte_rate=20000"));
+    clients.createTopic("throttled", 1);
+
+    try (KafkaProducer<String, String> producer =
+        clients.openProducer(Map.of("client.id", "bulk"))) {
+      // A request of three seconds' bytes exceeds the burst at any speed.
+      producer.send(new ProducerRecord<>("throttled", "x".repeat(60_000))).get();
+
+      cluster.runClientCommand("txn", "commit", "--record", "throttled:k:v");
+
+      assertThat(cluster.runClientCommand("clients").output())
+          .contains("(native producers)")
+          .containsPattern("[1-9]\\d+ +0 +User:ANONYMOUS +bulk");
+      assertThat(producer.metrics())
+          .anySatisfy(
+              (name, metric) -> {
+                assertThat(name.name()).isEqualTo("produce-throttle-time-max");
+                assertThat((Double) metric.metricValue()).isPositive();
+              });
     }
   }
 

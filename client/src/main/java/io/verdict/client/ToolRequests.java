@@ -32,6 +32,11 @@ public record ToolRequests(VerdictAdmin admin) {
     return admin.startCall((calls, call) -> calls.getNodeStatus(call, nodeId));
   }
 
+  /** Asks a broker for its heaviest clients. It needs DESCRIBE on the cluster. */
+  public CompletableFuture<NodeMessage.ClientTraffic> getClientTrafficAsync(int nodeId) {
+    return admin.startCall((calls, call) -> calls.getClientTraffic(call, nodeId));
+  }
+
   /** Asks every shard for its last loss. It needs DESCRIBE on the cluster. */
   public CompletableFuture<ClusterLoss> getLossAsync() {
     return acknowledgeLossAsync(ClusterLoss.NONE);

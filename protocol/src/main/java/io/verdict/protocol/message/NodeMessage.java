@@ -1,10 +1,14 @@
 package io.verdict.protocol.message;
 
+import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.net.Address;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -85,4 +89,43 @@ public sealed interface NodeMessage extends Message {
 
   /** A WAL position that one run of a node reported as synced. */
   record Evidence(long incarnationId, long position) {}
+
+  /** Asks a broker for its heaviest clients. Wire version 4. */
+  @Tag(50)
+  record GetClientTraffic(long requestId) implements NodeMessage {}
+
+  /** Answers {@link GetClientTraffic}. */
+  @Tag(51)
+  record ClientTraffic(long requestId, ErrorCode error, List<ClientRate> clients)
+      implements NodeMessage {
+    public static final int MAX_CLIENT_COUNT = 1_000;
+  }
+
+  /** A client's recent traffic. {@code clientId} is null for a principal's native producers. */
+  record ClientRate(
+      String principal,
+      @Nullable String clientId,
+      long writtenBytesPerSecond,
+      long readBytesPerSecond) {
+    /** Adds up each client's rates, and returns the {@code limit} highest sums, highest first. */
+    public static List<ClientRate> selectHeaviest(List<ClientRate> rates, int limit) {
+      Map<ClientRate, ClientRate> sums = new LinkedHashMap<>();
+      for (ClientRate rate : rates) {
+        sums.merge(new ClientRate(rate.principal, rate.clientId, 0, 0), rate, ClientRate::addRate);
+      }
+      return sums.values().stream()
+          .sorted(
+              Comparator.comparingLong(sum -> -sum.writtenBytesPerSecond - sum.readBytesPerSecond))
+          .limit(limit)
+          .toList();
+    }
+
+    private ClientRate addRate(ClientRate other) {
+      return new ClientRate(
+          principal,
+          clientId,
+          writtenBytesPerSecond + other.writtenBytesPerSecond,
+          readBytesPerSecond + other.readBytesPerSecond);
+    }
+  }
 }

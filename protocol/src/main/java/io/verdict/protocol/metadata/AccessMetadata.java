@@ -5,6 +5,7 @@ import io.verdict.protocol.metadata.MetadataDelta.AddAcls;
 import io.verdict.protocol.metadata.MetadataDelta.Change;
 import io.verdict.protocol.metadata.MetadataDelta.RemoveAcls;
 import io.verdict.protocol.metadata.MetadataDelta.RemoveVerifier;
+import io.verdict.protocol.metadata.MetadataDelta.SetQuotas;
 import io.verdict.protocol.metadata.MetadataDelta.SetVerifier;
 import io.verdict.protocol.security.Acl;
 import io.verdict.protocol.security.ScramUser;
@@ -17,11 +18,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** The ACLs and SCRAM verifiers in the metadata, oldest first. A client's copy is always empty. */
+/**
+ * The ACLs, SCRAM verifiers and quotas in the metadata, oldest first. A client's copy is always
+ * empty.
+ */
 public final class AccessMetadata {
   private final Set<Acl> acls = new LinkedHashSet<>();
   private final Map<ScramUser, ScramVerifier> verifiers = new LinkedHashMap<>();
   private final Map<ScramUser, Long> creationNumbers = new HashMap<>();
+  private final Map<QuotaEntity, Map<String, Long>> quotas = new LinkedHashMap<>();
 
   /** The verifiers that preceded the latest snapshot, less those that it has restored. */
   private Map<ScramUser, ScramVerifier> replacedVerifiers = new HashMap<>();
@@ -36,6 +41,11 @@ public final class AccessMetadata {
 
   public Map<ScramUser, ScramVerifier> getVerifiers() {
     return Collections.unmodifiableMap(verifiers);
+  }
+
+  /** Returns each entity's bytes per second, by the quota's name. */
+  public Map<QuotaEntity, Map<String, Long>> getQuotas() {
+    return Collections.unmodifiableMap(quotas);
   }
 
   /** Returns a number that grows with every change, so that caches can be validated. */
@@ -57,6 +67,8 @@ public final class AccessMetadata {
       acls.addAll(add.acls());
     } else if (change instanceof RemoveAcls remove) {
       remove.acls().forEach(acls::remove);
+    } else if (change instanceof SetQuotas set) {
+      quotas.compute(set.entity(), (entity, former) -> set.rates().isEmpty() ? null : set.rates());
     } else if (change instanceof SetVerifier set) {
       ScramUser user = set.verifier().user();
       if (verifiers.put(user, set.verifier()) == null
@@ -73,6 +85,7 @@ public final class AccessMetadata {
   void clear() {
     changeCount++;
     acls.clear();
+    quotas.clear();
     creationNumbers.keySet().retainAll(verifiers.keySet());
     replacedVerifiers = new HashMap<>(verifiers);
     verifiers.clear();
@@ -83,5 +96,6 @@ public final class AccessMetadata {
       changes.add(new AddAcls(List.copyOf(acls)));
     }
     verifiers.values().forEach(verifier -> changes.add(new SetVerifier(verifier)));
+    quotas.forEach((entity, rates) -> changes.add(new SetQuotas(entity, rates)));
   }
 }

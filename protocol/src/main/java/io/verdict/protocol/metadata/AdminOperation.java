@@ -66,4 +66,9 @@ public sealed interface AdminOperation {
   /** Deletes a SCRAM user. Its ACLs and open connections remain. */
   @Tag(23)
   record DeleteUser(ScramUser user) implements AccessOperation {}
+
+  /** Removes the quotas in {@code removedNames}, and sets {@code rates}. Cluster version 4. */
+  @Tag(24)
+  record AlterQuota(QuotaEntity entity, Map<String, Long> rates, List<String> removedNames)
+      implements AdminOperation {}
 }

@@ -9,6 +9,7 @@ import io.verdict.protocol.security.ScramUser;
 import io.verdict.protocol.security.ScramVerifier;
 import io.verdict.protocol.timing.Timing;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 
 /**
@@ -131,4 +132,8 @@ public record MetadataDelta(List<Change> changes) {
   /** Deletes a SCRAM user. */
   @Tag(23)
   public record RemoveVerifier(ScramUser user) implements AccessChange {}
+
+  /** Replaces all quotas of {@code entity}, in bytes per second. Cluster version 4. */
+  @Tag(24)
+  public record SetQuotas(QuotaEntity entity, Map<String, Long> rates) implements AccessChange {}
 }

@@ -20,7 +20,8 @@ final class AdminConflicts {
     REBALANCE,
     ANY_PARTITION,
     ACL,
-    USER
+    USER,
+    QUOTA
   }
 
   private record Resource(Kind kind, List<Object> key) {
@@ -84,6 +85,8 @@ final class AdminConflicts {
       return new Scope(new Resource(Kind.USER, set.verifier().user()));
     } else if (operation instanceof AdminOperation.DeleteUser delete) {
       return new Scope(new Resource(Kind.USER, delete.user()));
+    } else if (operation instanceof AdminOperation.AlterQuota quota) {
+      return new Scope(new Resource(Kind.QUOTA, quota.entity()));
     }
     throw new InvariantViolation("No scope for " + operation.getClass());
   }

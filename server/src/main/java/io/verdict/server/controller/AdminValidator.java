@@ -96,6 +96,8 @@ final class AdminValidator {
       return reassignPartition(reassign);
     } else if (operation instanceof AdminOperation.AccessOperation access) {
       return List.of(AccessValidator.createChange(metadata.getAccess(), access));
+    } else if (operation instanceof AdminOperation.AlterQuota quota) {
+      return List.of(QuotaValidator.createChange(metadata, quota));
     } else if (operation instanceof DrainBroker drain) {
       return drainBroker(drain);
     } else if (operation instanceof UnregisterBroker unregister) {

@@ -1,6 +1,10 @@
 package io.verdict.server.node;
 
+import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.LatencyHistogram;
+import io.verdict.protocol.message.NodeMessage.ClientRate;
+import io.verdict.protocol.message.NodeMessage.ClientTraffic;
+import io.verdict.protocol.message.NodeMessage.GetClientTraffic;
 import io.verdict.protocol.message.NodeMessage.GetNodeStatus;
 import io.verdict.protocol.message.NodeMessage.GetWallClock;
 import io.verdict.protocol.message.NodeMessage.NodeStatus;
@@ -12,6 +16,7 @@ import io.verdict.protocol.trace.Tracer;
 import io.verdict.server.raft.core.RaftHost.LeaderCounts;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.LoopMetrics;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
@@ -21,6 +26,7 @@ record NodeRequests(
 
   void registerHandlers() {
     context.dispatcher().register(GetNodeStatus.class, this::reportStatus);
+    context.dispatcher().register(GetClientTraffic.class, this::reportTraffic);
     context
         .dispatcher()
         .register(
@@ -48,5 +54,19 @@ record NodeRequests(
                     LatencyHistogram.sumBucketCounts(
                         loops.getMetrics().stream().map(LoopMetrics::commitLatency).toList()),
                     isWarmingUp.getAsBoolean())));
+  }
+
+  private void reportTraffic(Connection connection, GetClientTraffic request) {
+    loops.collectResults(
+        loop ->
+            loop.context().metrics().traffic().listRates(loop.context().loop().getMonotonicNanos()),
+        rates ->
+            connection.send(
+                new ClientTraffic(
+                    request.requestId(),
+                    ErrorCode.NONE,
+                    ClientRate.selectHeaviest(
+                        rates.stream().flatMap(List::stream).toList(),
+                        ClientTraffic.MAX_CLIENT_COUNT))));
   }
 }

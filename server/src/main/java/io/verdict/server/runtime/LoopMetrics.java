@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.LongAdder;
  * @param decisionRefusals the errors that shard leaders gave to commit, abort and status requests
  * @param writeResults the answers to partition writes; NONE is an acknowledgement
  * @param deferralEvents what partition leaders did about slow transactions
+ * @param traffic only this loop may read it
  */
 public record LoopMetrics(
     LatencyHistogram commitLatency,
@@ -22,7 +23,8 @@ public record LoopMetrics(
     EnumCounter<AbortReason> aborts,
     EnumCounter<ErrorCode> decisionRefusals,
     EnumCounter<ErrorCode> writeResults,
-    EnumCounter<DeferralEvent> deferralEvents) {
+    EnumCounter<DeferralEvent> deferralEvents,
+    TrafficMeter traffic) {
   public LoopMetrics() {
     this(
         new LatencyHistogram(),
@@ -31,6 +33,7 @@ public record LoopMetrics(
         new EnumCounter<>(AbortReason.class),
         new EnumCounter<>(ErrorCode.class),
         new EnumCounter<>(ErrorCode.class),
-        new EnumCounter<>(DeferralEvent.class));
+        new EnumCounter<>(DeferralEvent.class),
+        new TrafficMeter());
   }
 }

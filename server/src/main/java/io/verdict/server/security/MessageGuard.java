@@ -78,6 +78,8 @@ import io.verdict.protocol.message.HealthMessage.GetNodeHealth;
 import io.verdict.protocol.message.HealthMessage.TransactionalIdResult;
 import io.verdict.protocol.message.LossMessage;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.NodeMessage.ClientTraffic;
+import io.verdict.protocol.message.NodeMessage.GetClientTraffic;
 import io.verdict.protocol.message.NodeMessage.GetNodeStatus;
 import io.verdict.protocol.message.TraceMessage;
 import io.verdict.protocol.message.TunnelMessage.CloseTunnel;
@@ -290,6 +292,10 @@ public final class MessageGuard {
         (principal, list) -> authorizeOnCluster(principal, DESCRIBE),
         (list, error) -> new OpenTransactionList(list.requestId(), error, List.of()));
     addRule(
+        GetClientTraffic.class,
+        (principal, request) -> authorizeOnCluster(principal, DESCRIBE),
+        (request, error) -> new ClientTraffic(request.requestId(), error, List.of()));
+    addRule(
         DescribeAccess.class,
         (principal, describe) -> authorizeOnCluster(principal, DESCRIBE),
         (describe, error) ->
@@ -340,6 +346,8 @@ public final class MessageGuard {
           : authorizer.denyRequest(principal, CREATE, TOPIC, create.name());
     } else if (operation instanceof AdminOperation.DeleteTopic delete) {
       return authorizer.authorizeRequest(principal, DELETE, TOPIC, delete.name());
+    } else if (operation instanceof AdminOperation.AlterQuota) {
+      return authorizeOnCluster(principal, ALTER_CONFIGS);
     } else if (operation instanceof AdminOperation.GrowTopic grow) {
       return authorizer.authorizeRequest(principal, ALTER, TOPIC, grow.name());
     } else if (operation instanceof AdminOperation.ConfigureTopic configure) {

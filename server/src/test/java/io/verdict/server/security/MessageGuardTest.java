@@ -30,6 +30,7 @@ class MessageGuardTest {
             "KeyPage",
             "LogPages",
             "Refusal",
+            "ClientTraffic",
             "DecisionStates",
             "Description",
             "FaultStatus",

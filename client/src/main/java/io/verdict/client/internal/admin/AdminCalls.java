@@ -28,6 +28,7 @@ import io.verdict.protocol.metadata.PartitionSummary;
 import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.ClientTiming;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
@@ -155,6 +156,20 @@ public final class AdminCalls {
         nodeId,
         NodeMessage.GetNodeStatus::new,
         response -> call.complete((NodeMessage.NodeStatus) response));
+  }
+
+  public void getClientTraffic(Call<NodeMessage.ClientTraffic> call, int nodeId) {
+    call.runWithMetadata(
+        () -> {
+          if (view.getMetadata().getClusterVersion() < Versions.V4) {
+            throw new IllegalStateException("Listing clients needs cluster version 4");
+          }
+          askNode(
+              call,
+              nodeId,
+              NodeMessage.GetClientTraffic::new,
+              response -> call.complete((NodeMessage.ClientTraffic) response));
+        });
   }
 
   public void getNodeHealth(Call<HealthMessage.NodeHealth> call, int nodeId) {

@@ -241,6 +241,8 @@ public final class AdminSession implements ConnectionHandler, ClusterView.Listen
       deliverResponse(result.requestId(), result.error(), message);
     } else if (message instanceof LossMessage.LossStatus status) {
       deliverResponse(status.requestId(), status.error(), message);
+    } else if (message instanceof NodeMessage.ClientTraffic traffic) {
+      deliverResponse(traffic.requestId(), traffic.error(), message);
     } else if (message instanceof NodeMessage.NodeStatus status) {
       deliverResponse(status.requestId(), ErrorCode.NONE, message);
     }

@@ -10,6 +10,7 @@ public final class AdminApis {
 
   public static void registerHandlers(KafkaLoop loop, ProxyForwarder proxy) {
     AclHandler.registerHandlers(loop);
+    QuotaHandler.registerHandlers(loop);
     ScramUserHandler.registerHandlers(loop);
     loop.registerHandler(ApiKeys.CREATE_TOPICS, 2, 7, new CreateTopicsHandler(loop));
     loop.registerHandler(ApiKeys.DELETE_TOPICS, 1, 5, new DeleteTopicsHandler());

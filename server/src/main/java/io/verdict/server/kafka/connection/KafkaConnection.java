@@ -50,6 +50,8 @@ public final class KafkaConnection {
 
   public final KafkaLoop loop;
 
+  final RequestThrottle throttle;
+
   private final SendTimeBounds sendTime;
   private final KafkaTransport transport;
   private final MemoryBudget requestBudget;
@@ -68,6 +70,7 @@ public final class KafkaConnection {
   public KafkaConnection(KafkaLoop loop, KafkaTransport transport) {
     this.loop = loop;
     this.transport = transport;
+    this.throttle = new RequestThrottle(this, loop);
     this.sendTime = new SendTimeBounds(loop, this);
     this.requestBudget = new MemoryBudget(MAX_PIPELINED_BYTES, loop.node.requestBudget);
     this.idleTimer = loop.getEventLoop().scheduleRepeating(IDLE_TIMEOUT_NANOS, this::closeIfIdle);
@@ -152,7 +155,9 @@ public final class KafkaConnection {
       int maxRequestCount = isCommitting ? MAX_PIPELINED_COMMITS : MAX_PIPELINED_REQUESTS;
       transport.setReadEnabled(
           requestCount == 0
-              || (requestCount < maxRequestCount && requestBudget.getAvailableBytes() > 0));
+              || (requestCount < maxRequestCount
+                  && !throttle.isWaiting()
+                  && requestBudget.getAvailableBytes() > 0));
     }
   }
 
@@ -226,7 +231,7 @@ public final class KafkaConnection {
   }
 
   private boolean canStartRequest() {
-    if (queuedFrames.isEmpty() || !transport.isWritable()) {
+    if (queuedFrames.isEmpty() || !transport.isWritable() || throttle.isWaiting()) {
       return false;
     }
     if (activeRequests.isEmpty()) {
@@ -270,6 +275,16 @@ public final class KafkaConnection {
     }
   }
 
+  /** Continues a request that has waited for its quota. */
+  void resumeRequest(KafkaRequest request, Runnable continuation) {
+    if (isClosed) {
+      request.completeRequest();
+    } else {
+      loop.runClientTask(this, unused -> continuation.run());
+      processRequests();
+    }
+  }
+
   private void dispatchRequest(KafkaRequest request, RequestReader reader) {
     ApiKeys apiKey = request.getHeader().apiKey();
     if (authentication != null && !authentication.admitsRequest(apiKey)) {
@@ -289,7 +304,7 @@ public final class KafkaConnection {
       ApiMessage data = reader.readBody(request.getHeader());
       Errors denial = createGuard().checkRequest(apiKey, data);
       if (denial == Errors.NONE) {
-        api.handler().handleRequest(request, data);
+        throttle.startRequest(request, data, () -> api.handler().handleRequest(request, data));
       } else {
         RequestDenial.answerRequest(request, data, denial, api.handler());
       }

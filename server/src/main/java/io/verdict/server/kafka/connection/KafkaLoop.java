@@ -145,7 +145,7 @@ public final class KafkaLoop {
     return previous;
   }
 
-  private void runClientTask(KafkaConnection connection, Consumer<KafkaLoop> task) {
+  void runClientTask(KafkaConnection connection, Consumer<KafkaLoop> task) {
     KafkaConnection previous = swapActiveConnection(connection);
     try {
       task.accept(this);

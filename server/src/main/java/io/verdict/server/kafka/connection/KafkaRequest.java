@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -124,6 +125,9 @@ public final class KafkaRequest {
 
   void sendResponse(ApiMessage data, short version) {
     responseEditor.accept(data);
+    if (data instanceof ProduceResponseData produce) {
+      produce.setThrottleTimeMs(connection.throttle.getThrottleMillis(this));
+    }
     encodeResponse(
         cache -> data.size(cache, version), (output, cache) -> data.write(output, cache, version));
   }
@@ -151,7 +155,13 @@ public final class KafkaRequest {
               responseHeader.data().size(cache, responseHeader.headerVersion()) + bodyBytes);
       Writable output = new ByteBufferAccessor(buffer);
       responseHeader.data().write(output, cache, responseHeader.headerVersion());
+      int bodyPosition = buffer.position();
       writeBody.accept(output, cache);
+      if (header.apiKey() == ApiKeys.FETCH) {
+        // The throttle time is the first field, and depends on the size.
+        connection.throttle.recordFetchResponse(this, bodyBytes);
+        buffer.putInt(bodyPosition, connection.throttle.getThrottleMillis(this));
+      }
       response = buffer.flip();
     } catch (RuntimeException e) {
       // A response echoes client input, such as a string that its own encoding cannot hold.

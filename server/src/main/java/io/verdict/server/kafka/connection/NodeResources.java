@@ -17,6 +17,8 @@ public final class NodeResources {
   /** Holds records that were read for a fetch, and responses until they are sent. */
   public final MemoryBudget responseBudget;
 
+  final QuotaBuckets quotaBuckets = new QuotaBuckets();
+
   private final AtomicReferenceArray<@Nullable KafkaLoop> loops;
   private final AtomicInteger startedLoopCount = new AtomicInteger();
   private volatile boolean isEndTxnRetryRequired = true;

@@ -84,6 +84,8 @@ public final class RequestGuard {
         ApiKeys.LIST_PARTITION_REASSIGNMENTS,
         ApiKeys.DESCRIBE_ACLS,
         ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS);
+    addClusterRule(ALTER_CONFIGS, ApiKeys.ALTER_CLIENT_QUOTAS);
+    addClusterRule(DESCRIBE_CONFIGS, ApiKeys.DESCRIBE_CLIENT_QUOTAS);
     addRule(
         new ListOffsetsRequestData(),
         (guard, data) -> guard.checkTopics(DESCRIBE, data.topics(), topic -> topic.name()));

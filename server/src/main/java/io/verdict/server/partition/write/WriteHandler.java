@@ -9,6 +9,7 @@ import io.verdict.protocol.message.BrokerMessage.WriteLocation;
 import io.verdict.protocol.message.BrokerMessage.WriteResponse;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.trace.Tracer;
@@ -22,6 +23,7 @@ import io.verdict.server.partition.log.WriteKind;
 import io.verdict.server.partition.transaction.VoteSender;
 import io.verdict.server.runtime.EnumCounter;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.TrafficMeter;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -45,6 +47,8 @@ public final class WriteHandler {
 
   private final ClusterView cluster;
   private final EnumCounter<ErrorCode> results;
+  private final TrafficMeter traffic;
+  private final Clock clock;
   private final ProducerRegistry producers;
   private final Int2ObjectHashMap<Partition> partitions;
 
@@ -52,6 +56,8 @@ public final class WriteHandler {
       LoopContext context, ProducerRegistry producers, Int2ObjectHashMap<Partition> partitions) {
     this.cluster = context.cluster();
     this.results = context.metrics().writeResults();
+    this.traffic = context.metrics().traffic();
+    this.clock = context.loop();
     this.producers = producers;
     this.partitions = partitions;
   }
@@ -269,6 +275,8 @@ public final class WriteHandler {
                   baseOffset));
         };
     byte[] batch = write.batch();
+    traffic.recordBytes(
+        connection.getPeer().principal(), null, batch.length, 0, clock.getMonotonicNanos());
     WriteRequest request =
         new WriteRequest(
             WriteKind.NATIVE,

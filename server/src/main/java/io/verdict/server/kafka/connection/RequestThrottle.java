@@ -1,0 +1,105 @@
+package io.verdict.server.kafka.connection;
+
+import com.google.common.base.Strings;
+import com.google.common.primitives.Ints;
+import io.verdict.protocol.metadata.QuotaEntity;
+import io.verdict.server.kafka.connection.QuotaBuckets.Bucket;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Meters one connection's Produce requests and Fetch responses, and applies its quotas. A request
+ * waits while its bucket is in debt, so neither a new connection nor a client that ignores the
+ * response's throttle time evades it.
+ */
+final class RequestThrottle {
+  /** How soon a waiting request notices a changed quota. */
+  private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final KafkaConnection connection;
+  private final KafkaLoop loop;
+  private boolean isWaiting;
+
+  RequestThrottle(KafkaConnection connection, KafkaLoop loop) {
+    this.connection = connection;
+    this.loop = loop;
+  }
+
+  /** While this is true, the connection must neither read nor start another request. */
+  boolean isWaiting() {
+    return isWaiting;
+  }
+
+  /** Runs {@code handler} now or when the quota allows it, unless the connection closes first. */
+  void startRequest(KafkaRequest request, ApiMessage data, Runnable handler) {
+    Bucket bucket = findBucket(request);
+    long delayNanos = bucket == null ? 0 : bucket.getDelayNanos(getNanos());
+    isWaiting = delayNanos > 0;
+    if (isWaiting) {
+      loop.getEventLoop()
+          .schedule(
+              Math.min(delayNanos, MAX_WAIT_NANOS),
+              () -> connection.resumeRequest(request, () -> startRequest(request, data, handler)));
+      return;
+    }
+    if (request.getHeader().apiKey() == ApiKeys.PRODUCE) {
+      recordBytes(request, bucket, request.getSizeBytes(), 0);
+    } else if (bucket != null && data instanceof FetchRequestData fetch) {
+      // A larger response would make the next request wait until it times out.
+      fetch.setMaxBytes((int) Math.min(fetch.maxBytes(), bucket.bytesPerSecond()));
+      fetch.setMinBytes(Math.min(fetch.minBytes(), fetch.maxBytes()));
+    }
+    handler.run();
+  }
+
+  void recordFetchResponse(KafkaRequest request, int byteCount) {
+    recordBytes(request, findBucket(request), 0, byteCount);
+  }
+
+  /** Returns how long the client should wait after the response to {@code request}. */
+  int getThrottleMillis(KafkaRequest request) {
+    Bucket bucket = findBucket(request);
+    return bucket == null
+        ? 0
+        : Ints.saturatedCast(TimeUnit.NANOSECONDS.toMillis(bucket.getDelayNanos(getNanos())));
+  }
+
+  private void recordBytes(
+      KafkaRequest request, @Nullable Bucket bucket, int writtenBytes, int readBytes) {
+    long nowNanos = getNanos();
+    loop.getContext()
+        .metrics()
+        .traffic()
+        .recordBytes(
+            connection.getPrincipal(), getClientId(request), writtenBytes, readBytes, nowNanos);
+    if (bucket != null) {
+      bucket.chargeBytes(writtenBytes + readBytes, nowNanos);
+    }
+  }
+
+  private @Nullable Bucket findBucket(KafkaRequest request) {
+    Map<QuotaEntity, Map<String, Long>> quotas = loop.getMetadata().getAccess().getQuotas();
+    ApiKeys apiKey = request.getHeader().apiKey();
+    if (quotas.isEmpty() || (apiKey != ApiKeys.PRODUCE && apiKey != ApiKeys.FETCH)) {
+      return null;
+    }
+    String principal = connection.getPrincipal();
+    return loop.node.quotaBuckets.findBucket(
+        quotas,
+        apiKey == ApiKeys.PRODUCE ? QuotaEntity.PRODUCER_BYTE_RATE : QuotaEntity.CONSUMER_BYTE_RATE,
+        principal.substring(principal.indexOf(':') + 1),
+        getClientId(request));
+  }
+
+  private static String getClientId(KafkaRequest request) {
+    return Strings.nullToEmpty(request.getHeader().clientId());
+  }
+
+  private long getNanos() {
+    return loop.getEventLoop().getMonotonicNanos();
+  }
+}
