@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
+import io.verdict.protocol.message.CoordinatorMessage.EpochsPropagated;
 import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
 import io.verdict.protocol.message.CoordinatorMessage.MarkDeletions;
 import io.verdict.protocol.message.CoordinatorMessage.RegistrationResult;
@@ -16,6 +17,7 @@ import io.verdict.server.node.ComponentConfigs;
 import io.verdict.server.wal.StorageConfig;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -314,8 +316,17 @@ class RegisteredTransactionTest {
         (error, response) -> {});
     scenario.runFor(Duration.ofMillis(50));
     OutcomeClients clients = new OutcomeClients(scenario);
+    // The new epoch aborts the transaction. The open returns later, once its gateway has leases.
+    List<Long> endOffsetsAfterAbort = new ArrayList<>();
+    scenario.simulation.setInterceptor(
+        (source, target, message) -> {
+          if (message instanceof EpochsPropagated) {
+            endOffsetsAfterAbort.add(getLogEndOffset(UNWRITTEN));
+          }
+          return 0;
+        });
     clients.openProducer(TRANSACTIONAL_ID);
-    assertThat(getLogEndOffset(UNWRITTEN)).as("at the abort").isZero();
+    assertThat(endOffsetsAfterAbort).as("at the abort").containsOnly(0L);
     scenario.runFor(ofSeconds(5));
 
     int groupId = getGroupId(UNWRITTEN);
