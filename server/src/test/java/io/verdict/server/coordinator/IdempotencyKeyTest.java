@@ -110,6 +110,9 @@ class IdempotencyKeyTest extends CoordinatorFixture {
             .filter(candidate -> Shards.getKeyShard(candidate, SHARD_COUNT) == HOME_SHARD)
             .findFirst()
             .orElseThrow();
+    // An expired key still matches the filter, so its commit needs a read.
+    commitTransaction(createId(openProducer("checkout-3"), HOME_SHARD, 0), key);
+    simulator.runFor(KEY_RETENTION.plus(RESOLVE_WINDOW).multipliedBy(2));
     TransactionId rival = createId(openProducer("checkout-2"), HOME_SHARD, 0);
 
     exchangeMessages(

@@ -172,7 +172,8 @@ public final class TransactionDecider {
 
   private void prepareDecision(PendingDecision pending) {
     if (pending.request instanceof TransactionRequest.Commit commit
-        && commit.idempotencyKey() != null) {
+        && commit.idempotencyKey() != null
+        && !keys.isKnownUnused(commit.idempotencyKey())) {
       commitQueue.onReadStarted();
       keys.readKey(
           commit.idempotencyKey(),

@@ -3,7 +3,6 @@ package io.verdict.server.coordinator.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.hash.Hashing;
 import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.transaction.Decision;
@@ -36,10 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoreSchema {
   public static final long PERMANENT_TABLE_ID = Long.MAX_VALUE;
 
-  /** With 128 bits of SHA-256, 10 billion keys collide with a probability below 2^-62. */
-  private static final int DIGEST_BYTES = 16;
-
-  public static final int DIGEST_KEY_BYTES = 1 + DIGEST_BYTES;
+  public static final int DIGEST_KEY_BYTES = 1 + KeyDigest.BYTES;
 
   // The first byte of a store key.
   private static final byte COMPLETE_INDEX = 0;
@@ -91,7 +87,7 @@ public final class StoreSchema {
     this.generationTimestamps = new GenerationTimestamps(store, ZERO_DIGEST_KEY);
   }
 
-  public void putGenerationKey(long tableId, String key, KeyRecord record, long logTimeMillis)
+  public void putGenerationKey(long tableId, byte[] key, KeyRecord record, long logTimeMillis)
       throws IOException {
     generationTimestamps.stampTable(tableId, logTimeMillis);
     putKey(tableId, key, record);
@@ -108,12 +104,13 @@ public final class StoreSchema {
     advanceIndex(STAMPED_INDEX_KEY, index);
   }
 
-  public void putOpenEndedKey(String key, KeyRecord record, long logTimeMillis) throws IOException {
+  public void putOpenEndedKey(byte[] key, KeyRecord record, long logTimeMillis) throws IOException {
     putKey(openEndedTables.prepareTable(logTimeMillis), key, record);
   }
 
-  public void putKey(long tableId, String key, KeyRecord record) {
-    bufferWrite(tableId, encodeKey(key), KEY_CODEC.encode(record));
+  /** {@code key} is a result of {@link #encodeKey}, here and in the other methods for keys. */
+  public void putKey(long tableId, byte[] key, KeyRecord record) {
+    bufferWrite(tableId, key, KEY_CODEC.encode(record));
   }
 
   public void putPage(long producerId, int epoch, OutcomePage.Image page) {
@@ -208,20 +205,16 @@ public final class StoreSchema {
   }
 
   /** Returns each key's record, or null. */
-  public @Nullable KeyRecord[] getKeys(List<String> keys) throws IOException {
+  public @Nullable KeyRecord[] getKeys(List<byte[]> keys) throws IOException {
     @Nullable KeyRecord[] records = new KeyRecord[keys.size()];
     if (keys.isEmpty()) {
       return records;
-    }
-    List<byte[]> storeKeys = new ArrayList<>(keys.size());
-    for (String key : keys) {
-      storeKeys.add(encodeKey(key));
     }
     for (long tableId : store.getTableIds()) {
       if (holdsLogIndexes(tableId)) {
         continue;
       }
-      List<byte @Nullable []> values = store.getValues(tableId, storeKeys);
+      List<byte @Nullable []> values = store.getValues(tableId, keys);
       for (int index = 0; index < records.length; index++) {
         byte[] value = values.get(index);
         if (value != null) {
@@ -257,7 +250,7 @@ public final class StoreSchema {
     return 0;
   }
 
-  private static boolean holdsLogIndexes(long tableId) {
+  public static boolean holdsLogIndexes(long tableId) {
     return tableId < 0;
   }
 
@@ -426,7 +419,7 @@ public final class StoreSchema {
    */
   public static List<byte[]> listRangeStarts() {
     byte[] lowestDigestKey = ZERO_DIGEST_KEY.clone();
-    lowestDigestKey[DIGEST_BYTES] = 1;
+    lowestDigestKey[KeyDigest.BYTES] = 1;
     List<byte[]> starts = new ArrayList<>(List.of(new byte[] {IDEMPOTENCY_KEY}, lowestDigestKey));
     for (int firstByte = 0x10; firstByte <= 0xF0; firstByte += 0x10) {
       starts.add(new byte[] {IDEMPOTENCY_KEY, (byte) firstByte});
@@ -445,7 +438,13 @@ public final class StoreSchema {
   }
 
   public static byte[] encodeKey(String idempotencyKey) {
-    return createDigestKey(IDEMPOTENCY_KEY, idempotencyKey, 0).array();
+    byte[] bytes = idempotencyKey.getBytes(UTF_8);
+    return encodeKey(bytes, 0, bytes.length);
+  }
+
+  /** Returns the store key of the idempotency key in a range of {@code utf8Bytes}. */
+  public static byte[] encodeKey(byte[] utf8Bytes, int offset, int length) {
+    return KeyDigest.createKey(IDEMPOTENCY_KEY, utf8Bytes, offset, length, 0);
   }
 
   /** Returns whether {@code key} has the form that {@link #encodeKey} returns. */
@@ -480,9 +479,8 @@ public final class StoreSchema {
   }
 
   private static ByteBuffer createDigestKey(byte type, String text, int suffixBytes) {
-    byte[] digest = Hashing.sha256().hashBytes(text.getBytes(UTF_8)).asBytes();
-    return ByteBuffer.allocate(1 + DIGEST_BYTES + suffixBytes)
-        .put(type)
-        .put(digest, 0, DIGEST_BYTES);
+    byte[] bytes = text.getBytes(UTF_8);
+    return ByteBuffer.wrap(KeyDigest.createKey(type, bytes, 0, bytes.length, suffixBytes))
+        .position(DIGEST_KEY_BYTES);
   }
 }

@@ -65,6 +65,11 @@ public final class KeyManager {
     this.horizon = new KeyAbsenceValidator(state, config);
   }
 
+  /** Returns true only if {@link #readKey} would report the key as unused. It reads no disk. */
+  public boolean isKnownUnused(String key) {
+    return !store.mayContainKey(key) && !recentKeys.containsKey(key);
+  }
+
   /**
    * Reports the key's state at the end of the log, or null if it is unused. The state may be
    * uncommitted, so it may be revealed only after {@link LeaderLog#runAfterCommit}.
@@ -132,6 +137,10 @@ public final class KeyManager {
     }
     log.confirmLeadership(
         () -> {
+          if (isKnownUnused(key)) {
+            onRead.accept(null);
+            return;
+          }
           log.budgets.queries().reserveBytes(RequestBudgets.QUERY_BYTES);
           readKey(
               key,

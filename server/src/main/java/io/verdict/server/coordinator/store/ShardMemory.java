@@ -13,13 +13,15 @@ import io.verdict.server.runtime.NodeMemory;
  * @param maxOutcomeBytes the outcomes that are not yet in the store
  * @param maxRegistrationBytes the undecided transactions of Kafka producers
  * @param maxPendingWrites the writes that wait for the store's worker
+ * @param maxFilterBytes the filter in front of the stored keys
  */
 public record ShardMemory(
     RequestBudgets requests,
     int maxOpenProducers,
     long maxOutcomeBytes,
     long maxRegistrationBytes,
-    long maxPendingWrites) {
+    long maxPendingWrites,
+    long maxFilterBytes) {
   /** An open epoch without its outcomes, and its part of a snapshot. */
   static final int EPOCH_BYTES = 700;
 
@@ -40,6 +42,7 @@ public record ShardMemory(
         (int) Math.min(config.maxOpenProducers(), heapBytes / 6 / EPOCH_BYTES),
         heapBytes / 6,
         heapBytes / 32,
-        heapBytes / 16 / STORE_WRITE_BYTES);
+        heapBytes / 16 / STORE_WRITE_BYTES,
+        heapBytes / 8);
   }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * The event loop's access to a shard's store. Operations go to a worker in batches, which run and
  * complete in order, each with its writes first. So a read sees every write queued before it.
  *
- * <p>Flushes and catch-up scans run on a second worker, where they delay no key lookup.
+ * <p>Flushes and scans run on a second worker, where they delay no key lookup.
  */
 public final class ShardStore implements StateMachine.ExternalState {
   private static final int MAX_BATCH_OPERATIONS = 4_096;
@@ -50,6 +50,7 @@ public final class ShardStore implements StateMachine.ExternalState {
   private final boolean hasPermanentKeys;
   private final long keyGenerationMillis;
   private final long logIndexesPerTable;
+  private final KeyFilter filter;
   private final ArrayDeque<Batch> submittedBatches = new ArrayDeque<>();
 
   /** Set by the worker's first task. */
@@ -88,7 +89,7 @@ public final class ShardStore implements StateMachine.ExternalState {
 
   private static final class Batch {
     final List<Write> writes = new ArrayList<>();
-    final List<String> keys = new ArrayList<>();
+    final List<byte[]> keys = new ArrayList<>();
     final List<Consumer<@Nullable KeyRecord>> keyCallbacks = new ArrayList<>();
     final List<Query<Runnable>> queries = new ArrayList<>();
     final List<Runnable> completionTasks = new ArrayList<>();
@@ -111,6 +112,7 @@ public final class ShardStore implements StateMachine.ExternalState {
     this.loop = loop;
     this.worker = workers.createWorker("shard-" + shard + "-store");
     this.maintenanceWorker = workers.createWorker("shard-" + shard + "-maintenance");
+    this.filter = new KeyFilter(this::scanFilterSegments, memory.maxFilterBytes());
     this.hasPermanentKeys = config.hasPermanentKeys();
     this.keyGenerationMillis = config.getKeyGenerationMillis();
     this.logIndexesPerTable = config.getLogIndexesPerTable();
@@ -136,6 +138,20 @@ public final class ShardStore implements StateMachine.ExternalState {
     this.appliedIndex = index;
     this.logTimeMillis = logTimeMillis;
     this.keyHorizonMillis = keyHorizonMillis;
+    // A replica applies nothing while it receives a copy, so it then scans nothing.
+    filter.maintainSegments(/* keysExpire= */ keyHorizonMillis > 0);
+  }
+
+  private void scanFilterSegments(
+      int firstIndex, int maxWordCount, Consumer<FilterSegments.Scan> callback) {
+    Worker.Task task =
+        () -> {
+          FilterSegments.Scan scan =
+              FilterSegments.scanSegments(getTables(), firstIndex, maxWordCount);
+          loop.execute(() -> callback.accept(scan));
+        };
+    submitBatch();
+    worker.submit(() -> maintenanceWorker.submit(task));
   }
 
   /** Declares that the log no longer holds the entries up to {@code index}. */
@@ -188,6 +204,12 @@ public final class ShardStore implements StateMachine.ExternalState {
   }
 
   public void putCommittedKey(String key, KeyRecord record, long logTimeMillis) {
+    putCommittedKey(StoreSchema.encodeKey(key), record, logTimeMillis);
+  }
+
+  /** {@code key} is a result of {@link StoreSchema#encodeKey}. */
+  public void putCommittedKey(byte[] key, KeyRecord record, long logTimeMillis) {
+    filter.addKey(key);
     if (hasPermanentKeys) {
       queueWrite(schema -> schema.putOpenEndedKey(key, record, logTimeMillis));
       return;
@@ -203,7 +225,9 @@ public final class ShardStore implements StateMachine.ExternalState {
   }
 
   public void putPermanentKey(String key, KeyRecord record) {
-    queueWrite(schema -> schema.putKey(StoreSchema.PERMANENT_TABLE_ID, key, record));
+    byte[] storeKey = StoreSchema.encodeKey(key);
+    filter.addKey(storeKey);
+    queueWrite(schema -> schema.putKey(StoreSchema.PERMANENT_TABLE_ID, storeKey, record));
   }
 
   /** Queues a write. Nobody waits for it, so it leaves with the next read, tick or full batch. */
@@ -219,8 +243,13 @@ public final class ShardStore implements StateMachine.ExternalState {
     worker.submit(() -> getTables().prefetchFilters());
   }
 
+  /** Returns false only if {@link #readKey} would find nothing. */
+  public boolean mayContainKey(String key) {
+    return filter.mayContainKey(StoreSchema.encodeKey(key));
+  }
+
   public void readKey(String key, Consumer<@Nullable KeyRecord> callback) {
-    batch.keys.add(key);
+    batch.keys.add(StoreSchema.encodeKey(key));
     batch.keyCallbacks.add(callback);
     scheduleSubmit();
   }
@@ -425,6 +454,7 @@ public final class ShardStore implements StateMachine.ExternalState {
   @Override
   public void writeChunk(StateMachine.Chunk chunk, Consumer<byte @Nullable []> callback) {
     AppliedEntry applied = new AppliedEntry(appliedIndex, logTimeMillis);
+    filter.discardSegments();
     worker.submit(
         () -> {
           byte[] cursor = getCopier().writeChunk(chunk, applied);

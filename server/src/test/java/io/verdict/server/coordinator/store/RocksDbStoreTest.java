@@ -241,9 +241,9 @@ class RocksDbStoreTest {
     long tableId = 1_000_000;
     KeyRecord record = new KeyRecord.Closed(0, 1);
     StoreSchema schema = new StoreSchema(store, Long.MAX_VALUE);
-    schema.putGenerationKey(tableId, "stamped", record, 1_000);
+    schema.putGenerationKey(tableId, StoreSchema.encodeKey("stamped"), record, 1_000);
     schema.advanceStampedIndex(1);
-    schema.putKey(tableId, "written by release 0.2", record);
+    schema.putKey(tableId, StoreSchema.encodeKey("written by release 0.2"), record);
     schema.completeWrites(50_000, 0, true);
 
     schema.stampKeysThrough(2, 100_000);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.RaftMessage.RetainLog;
 import io.verdict.protocol.message.RaftMessage.SnapshotChunk;
+import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.CoordinatorFixture;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -107,6 +109,31 @@ class StoreRebuildTest extends CoordinatorFixture {
     assertTargetHasAllKeys();
   }
 
+  /** Its filter was complete before the copy, whose keys the log does not replay. */
+  @Test
+  void rebuiltReplicaLeadsWithoutCommittingACopiedKeyAgain() {
+    simulator.runFor(Duration.ofSeconds(30));
+    finishCopy();
+    cluster
+        .waitForLeader(KEY_SHARD)
+        .getReplica(KEY_SHARD)
+        .transferLeadership(target.controller.nodeId());
+    simulator.runUntil(() -> target.getReplica(KEY_SHARD).isLeader(), SimulatedControllers.TIMEOUT);
+
+    List<TransactionId> ids =
+        IntStream.range(KEY_COUNT, 2 * KEY_COUNT)
+            .mapToObj(sequence -> createId(KEY_SHARD, sequence))
+            .toList();
+    assertThat(
+            runConcurrently(
+                ids,
+                id ->
+                    client
+                        .client()
+                        .commitTransaction(id, keys.get((int) id.sequence() - KEY_COUNT))))
+        .allMatch(decision -> decision.isAbortedFor(AbortReason.DUPLICATE_KEY));
+  }
+
   /** Copies most keys, commits more than a log retains by itself, and restarts the source. */
   private void interruptCopy() {
     simulator.runUntil(() -> copiedEntryCount > KEY_COUNT * 0.8, SimulatedControllers.TIMEOUT);
@@ -137,7 +164,8 @@ class StoreRebuildTest extends CoordinatorFixture {
   private void assertTargetHasAllKeys() throws IOException {
     simulator.runFor(StorageConfig.TINY.checkpointInterval().multipliedBy(2));
     var schema = new StoreSchema(target.stores.createCopy().openStore(KEY_SHARD), Long.MAX_VALUE);
-    assertThat(schema.getKeys(keys)).doesNotContainNull();
+    assertThat(schema.getKeys(keys.stream().map(StoreSchema::encodeKey).toList()))
+        .doesNotContainNull();
   }
 
   private long countEntries(SnapshotChunk chunk) {

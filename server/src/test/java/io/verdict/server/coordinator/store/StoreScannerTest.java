@@ -17,8 +17,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoreScannerTest {
   private static final int CHUNK_BYTES = 200;
   private static final long MILLIS_PER_KEY = 1_000;
-  private static final List<String> KEYS =
-      IntStream.range(0, 1_000).mapToObj(number -> "order-" + number).toList();
+  private static final List<byte[]> KEYS =
+      IntStream.range(0, 1_000)
+          .mapToObj(number -> "order-" + number)
+          .map(StoreSchema::encodeKey)
+          .toList();
 
   @ParameterizedTest
   @ValueSource(ints = {1, 15, 16, 17, 60, 61, 100})
