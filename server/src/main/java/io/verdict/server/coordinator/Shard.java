@@ -191,6 +191,10 @@ final class Shard implements StateMachine {
     }
     deferralMarker.onTick();
     store.setLogBaseIndex(replica.getLogReader().getBaseIndex());
+    if (leader != null) {
+      // Few commits need a read, and those should not be the first to find a stall.
+      store.probeReads();
+    }
     store.submitBatchIfIdle();
     if (leader != null) {
       leader.onTick();

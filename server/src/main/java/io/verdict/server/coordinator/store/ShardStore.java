@@ -254,6 +254,13 @@ public final class ShardStore implements StateMachine.ExternalState {
     scheduleSubmit();
   }
 
+  /** Reads a key unless the worker is busy, so that {@link #getStallNanos} reveals stalled reads. */
+  public void probeReads() {
+    if (submittedBatches.isEmpty()) {
+      readKey("", record -> {});
+    }
+  }
+
   public <T> void runQuery(Query<T> query, Consumer<T> callback) {
     batch.queries.add(
         schema -> {
