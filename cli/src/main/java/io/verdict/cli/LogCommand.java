@@ -4,6 +4,7 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.runtime.FileDisk;
 import io.verdict.server.controller.MetadataRecord;
+import io.verdict.server.coordinator.format.LoggedCommit;
 import io.verdict.server.coordinator.format.StateLogEntry;
 import io.verdict.server.partition.log.PartitionEntries;
 import io.verdict.server.wal.OfflineLogReader;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -104,7 +106,8 @@ final class LogCommand {
           firstIndex,
           (index, entry) -> {
             for (Object item : decodeEntry(id, entry)) {
-              String kind = item.getClass().getSimpleName();
+              String kind =
+                  item instanceof LoggedCommit ? "Commit" : item.getClass().getSimpleName();
               output.printReport(
                   new ItemReport(index, entry.term(), index <= commitIndex, kind, item),
                   () -> "index %d term %d: %s".formatted(index, entry.term(), item));
@@ -122,9 +125,12 @@ final class LogCommand {
         return ((MetadataRecord.Entry) MetadataRecord.CODEC.decode(entry.payload()))
             .delta().changes().stream().map(change -> change.getClass().getSimpleName()).toList();
       }
-      return GroupIds.isPartition(id)
-          ? PartitionEntries.decodeCommand(entry.payload())
-          : StateLogEntry.decodePayload(entry.payload()).records();
+      if (GroupIds.isPartition(id)) {
+        return PartitionEntries.decodeCommand(entry.payload());
+      }
+      StateLogEntry decoded = StateLogEntry.decodePayload(entry.payload());
+      return Stream.concat(decoded.listCommits().stream(), decoded.listOtherRecords().stream())
+          .toList();
     }
 
     private static String describeGroup(int id) {

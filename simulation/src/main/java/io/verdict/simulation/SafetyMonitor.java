@@ -7,8 +7,10 @@ import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.message.DecisionReadMessage.DecisionRead;
 import io.verdict.protocol.message.GatewayMessage.ClientResponse;
+import io.verdict.protocol.message.GatewayMessage.OutcomeBatch;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
+import io.verdict.protocol.message.OutcomeRows;
 import io.verdict.protocol.message.TunnelMessage.TunnelData;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.transaction.TransactionId;
@@ -56,6 +58,8 @@ final class SafetyMonitor {
   void inspectMessage(Message message) {
     if (message instanceof ClientResponse response) {
       inspectMessage(MessageCodec.INSTANCE.decode(response.message()));
+    } else if (message instanceof OutcomeBatch batch) {
+      OutcomeRows.expandBatch(batch, this::inspectMessage);
     } else if (message instanceof TunnelData data) {
       try {
         inspectMessage(MessageCodec.INSTANCE.decode(data.message()));

@@ -11,8 +11,8 @@ import io.verdict.protocol.message.AuditMessage.MarkerPage;
 import io.verdict.protocol.message.AuditMessage.PartitionEvent;
 import io.verdict.protocol.message.AuditMessage.ReadMarkers;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.coordinator.format.LoggedCommit;
 import io.verdict.server.coordinator.format.StateLogEntry;
-import io.verdict.server.coordinator.format.StateRecord;
 import io.verdict.server.raft.Replica;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,19 +21,32 @@ import java.util.List;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 
-/** Shows why {@code verdict audit} cannot report a commit whose records a recovery lost. */
+/** The state log shows which records of a commit a recovery has lost. */
 class AuditEvidenceTest {
   /** What the state log and the recovered partition store after the transaction began. */
   private record Evidence(
-      TransactionId transactionId, List<StateRecord> stateRecords, List<PartitionEvent> events) {}
+      TransactionId transactionId,
+      int groupId,
+      List<LoggedCommit> commits,
+      List<PartitionEvent> events) {}
 
   @Test
-  void commitWithLostRecordsLeavesTheSameEvidenceAsOneWithoutRecords() throws IOException {
+  void commitWithLostRecordsDiffersFromOneWithoutRecords() throws IOException {
     Evidence afterLoss = commitAndRecover(/* recordCount= */ 1);
+    Evidence withoutRecords = commitAndRecover(/* recordCount= */ 0);
 
-    assertThat(afterLoss.stateRecords())
-        .contains(new StateRecord.Commit(afterLoss.transactionId(), "order"));
-    assertThat(afterLoss).isEqualTo(commitAndRecover(/* recordCount= */ 0));
+    assertThat(afterLoss.events()).isEqualTo(withoutRecords.events()).isEmpty();
+    assertThat(afterLoss.commits())
+        .singleElement()
+        .satisfies(
+            commit -> {
+              assertThat(commit.transactionId()).isEqualTo(afterLoss.transactionId());
+              assertThat(commit.idempotencyKey()).isEqualTo("order");
+              assertThat(commit.participantGroupIds()).containsExactly(afterLoss.groupId());
+              assertThat(commit.offsets()).containsExactly(0);
+              assertThat(commit.wallClockMillis()).isPositive();
+            });
+    assertThat(withoutRecords.commits().get(0).participantGroupIds()).isEmpty();
   }
 
   /** Commits while one broker is down, and continues the partition from that broker's replica. */
@@ -71,19 +84,17 @@ class AuditEvidenceTest {
             clients.sendRequest(
                 cluster.findLeader(groupId), groupId, new ReadMarkers(0, groupId, 0));
     assertThat(page.isServing()).isTrue();
-    return new Evidence(id, listStateRecords(shard, firstIndex), page.events());
+    return new Evidence(id, groupId, listCommits(shard, firstIndex), page.events());
   }
 
-  private static List<StateRecord> listStateRecords(Replica shard, long firstIndex) {
-    List<StateRecord> records = new ArrayList<>();
+  private static List<LoggedCommit> listCommits(Replica shard, long firstIndex) {
+    List<LoggedCommit> commits = new ArrayList<>();
     for (long index = firstIndex; index <= shard.getAppliedIndex(); index++) {
       LogEntry entry = shard.getLogReader().getCachedEntry(index);
       if (entry.type() == LogEntry.Type.COMMAND) {
-        records.addAll(StateLogEntry.decodePayload(entry.payload()).records());
+        commits.addAll(StateLogEntry.decodePayload(entry.payload()).listCommits());
       }
     }
-    // The leader appends these periodically, for no transaction.
-    records.removeIf(StateRecord.SetWallClock.class::isInstance);
-    return records;
+    return commits;
   }
 }

@@ -204,6 +204,7 @@ class ControllerOverloadTest {
       Scenario scenario, int messageCostMicros, int producerCount) {
     List<SimulatedProducer> producers =
         Stream.generate(scenario::openProducer).limit(producerCount).toList();
+    scenario.splitBatches();
     setMessageCost(scenario, messageCostMicros);
     scenario.network.setDelay(Duration.ZERO, ofMillis(50));
 

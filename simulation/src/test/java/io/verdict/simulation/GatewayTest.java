@@ -42,6 +42,7 @@ class GatewayTest {
 
   @BeforeEach
   void warmUpConnections() {
+    scenario.splitBatches();
     scenario.simulation.setInterceptor(
         (source, target, message) -> {
           SentMessage sent = new SentMessage(source, target, message);

@@ -87,6 +87,7 @@ class RecoveryProcedureTest {
     recovery.applyPlan(List.of());
     ClusterCopy stagedDisks = ClusterCopy.copyNodes(scenario);
     boolean wasActivationInterrupted = false;
+    scenario.simulation.workload.resolvers.forEach(resolver -> resolver.process.kill());
 
     for (int operationCount = 0; ; operationCount++) {
       // No client may see this rollback of all nodes.

@@ -1,6 +1,7 @@
 package io.verdict.protocol.message;
 
 import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.List;
 
@@ -121,7 +122,10 @@ public sealed interface GatewayMessage extends Message {
     }
   }
 
-  /** Tells a shard that a {@link VotingWrite} is fsynced on a majority of its partition. */
+  /**
+   * Tells a shard that a {@link VotingWrite} is fsynced on a majority of its partition. From wire
+   * version 4 on it travels in a {@link VoteBatch}.
+   */
   @Tag(13)
   record WriteVote(
       TransactionId transactionId,
@@ -129,8 +133,36 @@ public sealed interface GatewayMessage extends Message {
       long baseOffset,
       ReturnAddress returnAddress,
       String principal,
-      int wireVersion)
+      int wireVersion,
+      @TaggedField(0) int groupId)
       implements GatewayMessage, NodeOnly {}
+
+  /**
+   * The votes of one event loop for the shards of another. Wire version 4.
+   *
+   * @param rows in the layout of {@link VoteRows}
+   * @param requests one for each vote with part index 0, in their order
+   */
+  @Tag(60)
+  record VoteBatch(long[] rows, List<VotedRequest> requests) implements GatewayMessage, NodeOnly {
+    public VoteBatch {
+      VoteRows.checkRows(rows, requests.size());
+    }
+  }
+
+  /** An encoded commit request, with its sender. The vote's client id completes the address. */
+  record VotedRequest(
+      byte[] request, int gatewayId, int loopIndex, String principal, int wireVersion) {}
+
+  /**
+   * A shard leader's outcomes for one event loop of a broker, in the layouts of {@link
+   * OutcomeRows}. Wire version 4.
+   *
+   * @param pushRows the outcomes for its partitions
+   * @param commitRows the answers for its producers
+   */
+  @Tag(61)
+  record OutcomeBatch(long[] pushRows, long[] commitRows) implements GatewayMessage, NodeOnly {}
 
   /** Follows the first {@code messageCount} votes and inquiries of a connection. Wire version 3. */
   @Tag(40)

@@ -4,12 +4,16 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.message.GatewayMessage.Forward;
+import io.verdict.protocol.message.GatewayMessage.OutcomeBatch;
+import io.verdict.protocol.message.GatewayMessage.VoteBatch;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.GatewayMessage.WriteVote;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.OutcomeRows;
 import io.verdict.protocol.message.TraceMessage;
 import io.verdict.protocol.message.TraceMessage.Stage;
 import io.verdict.protocol.message.TraceMessage.TraceEvent;
+import io.verdict.protocol.message.VoteRows;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.ArrayDeque;
@@ -80,6 +84,10 @@ public final class Tracer {
       recordStage(Stage.VOTE_SENT, vote.transactionId(), vote.part().index());
     } else if (message instanceof PushOutcome push) {
       recordStage(Stage.PUSH_SENT, push.transactionId(), push.groupId());
+    } else if (message instanceof VoteBatch batch) {
+      recordVotes(Stage.VOTE_SENT, batch);
+    } else if (message instanceof OutcomeBatch batch) {
+      OutcomeRows.readPushes(batch, Tracer::recordSend);
     }
   }
 
@@ -95,7 +103,16 @@ public final class Tracer {
       recordStage(Stage.VOTE_RECEIVED, vote.transactionId(), vote.part().index());
     } else if (message instanceof PushOutcome push) {
       recordStage(Stage.PUSH_RECEIVED, push.transactionId(), push.groupId());
+    } else if (message instanceof VoteBatch batch) {
+      recordVotes(Stage.VOTE_RECEIVED, batch);
     }
+  }
+
+  private static void recordVotes(Stage stage, VoteBatch batch) {
+    VoteRows.readVotes(
+        batch,
+        (id, clientId, partIndex, partCount, groupId, baseOffset, request) ->
+            recordStage(stage, id, partIndex));
   }
 
   public static void recordStage(Stage stage, TransactionId id) {

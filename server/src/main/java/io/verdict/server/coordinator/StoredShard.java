@@ -1,6 +1,7 @@
 package io.verdict.server.coordinator;
 
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.coordinator.format.LoggedCommit;
 import io.verdict.server.coordinator.format.StateLogEntry;
 import io.verdict.server.coordinator.format.StateRecord;
 import io.verdict.server.coordinator.format.WithheldOutcomes;
@@ -30,8 +31,8 @@ public record StoredShard(long logTimeMillis, List<TailCommit> tailCommits) {
         (payload, index) -> {
           StateLogEntry entry = StateLogEntry.decodePayload(payload);
           logTimeMillis[0] = entry.logTimeMillis();
-          for (StateRecord record : entry.records()) {
-            if (index > replica.commitIndex() && record instanceof StateRecord.Commit commit) {
+          if (index > replica.commitIndex()) {
+            for (LoggedCommit commit : entry.listCommits()) {
               tailCommits.add(
                   new TailCommit(index, commit.transactionId(), commit.idempotencyKey()));
             }

@@ -1,6 +1,7 @@
 package io.verdict.server.coordinator;
 
 import io.verdict.protocol.log.LogEntry;
+import io.verdict.server.coordinator.format.LoggedCommit;
 import io.verdict.server.coordinator.format.StateLogEntry;
 import io.verdict.server.coordinator.format.StateRecord;
 import io.verdict.server.coordinator.format.StateRecord.WithholdOutcomes;
@@ -18,24 +19,27 @@ import java.util.stream.Stream;
  * @param logTimeMillis the log time at the end of the log
  */
 record UnappliedTail(
-    long firstIndex, long lastIndex, long logTimeMillis, List<StateRecord> records) {
+    long firstIndex, long lastIndex, long logTimeMillis, List<StateLogEntry> entries) {
   static UnappliedTail readTail(Replica replica, ShardState state) {
     long logTimeMillis = state.getLogTimeMillis();
-    List<StateRecord> records = new ArrayList<>();
+    List<StateLogEntry> entries = new ArrayList<>();
     for (long index = replica.getAppliedIndex() + 1; index <= replica.getLastIndex(); index++) {
       LogEntry entry = Objects.requireNonNull(replica.getLogReader().getCachedEntry(index));
       if (entry.type() == LogEntry.Type.COMMAND) {
         StateLogEntry decoded = StateLogEntry.decodePayload(entry.payload());
         logTimeMillis = decoded.logTimeMillis();
-        records.addAll(decoded.records());
+        entries.add(decoded);
       }
     }
     return new UnappliedTail(
-        replica.getAppliedIndex() + 1, replica.getLastIndex(), logTimeMillis, records);
+        replica.getAppliedIndex() + 1, replica.getLastIndex(), logTimeMillis, entries);
   }
 
   <T extends StateRecord> Stream<T> findRecords(Class<T> type) {
-    return records.stream().filter(type::isInstance).map(type::cast);
+    return entries.stream()
+        .flatMap(entry -> entry.records().stream())
+        .filter(type::isInstance)
+        .map(type::cast);
   }
 
   /** Returns the record that withholds the outcomes of these entries. */
@@ -44,6 +48,9 @@ record UnappliedTail(
         firstIndex,
         lastIndex,
         WithheldOutcomes.createRuns(
-            findRecords(StateRecord.Commit.class).map(StateRecord.Commit::transactionId).toList()));
+            entries.stream()
+                .flatMap(entry -> entry.listCommits().stream())
+                .map(LoggedCommit::transactionId)
+                .toList()));
   }
 }

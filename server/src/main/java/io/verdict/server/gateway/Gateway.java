@@ -17,9 +17,11 @@ import io.verdict.protocol.message.GatewayMessage.Forward;
 import io.verdict.protocol.message.GatewayMessage.ForwardToLeaders;
 import io.verdict.protocol.message.GatewayMessage.GatewayStatus;
 import io.verdict.protocol.message.GatewayMessage.LeaderResponse;
+import io.verdict.protocol.message.GatewayMessage.OutcomeBatch;
 import io.verdict.protocol.message.GatewayMessage.ProbeGateway;
 import io.verdict.protocol.message.GatewayMessage.QuorumLease;
 import io.verdict.protocol.message.GatewayMessage.RoutesChanged;
+import io.verdict.protocol.message.OutcomeRows;
 import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
@@ -99,6 +101,11 @@ public final class Gateway implements ClusterView.Listener {
     dispatcher.register(ForwardToLeaders.class, gateway::forwardToLeaders);
     dispatcher.register(
         ClientResponse.class, (leader, response) -> gateway.relayResponse(response));
+    // Every node has a gateway, so this also delivers the pushes for its partitions.
+    dispatcher.register(
+        OutcomeBatch.class,
+        (leader, batch) ->
+            OutcomeRows.expandBatch(batch, message -> dispatcher.onMessage(leader, message)));
     dispatcher.addCloseListener(
         (connection, reason) -> gateway.removeConnection(connection, false));
     dispatcher.register(

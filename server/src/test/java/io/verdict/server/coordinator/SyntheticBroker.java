@@ -13,10 +13,13 @@ import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.message.CoordinatorMessage.StableCommit;
 import io.verdict.protocol.message.GatewayMessage.ClientResponse;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
+import io.verdict.protocol.message.GatewayMessage.OutcomeBatch;
 import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
 import io.verdict.protocol.message.GatewayMessage.WriteVote;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
+import io.verdict.protocol.message.OutcomeRows;
+import io.verdict.protocol.message.VoteRows;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Address;
@@ -129,19 +132,22 @@ final class SyntheticBroker {
           ShardPacketBudget budget = new ShardPacketBudget(cluster);
           budget.onRouteChange(GroupIds.getShardGroupId(0));
           long intervalNanos = budget.getPacketIntervalNanos() * brokerCount;
-          PacedSender sender = new PacedSender(loop, connectionCount -> intervalNanos);
+          PacedSender<VoteRows> sender =
+              new PacedSender<>(loop, VoteRows::new, connectionCount -> intervalNanos);
           loop.scheduleRepeating(Math.max(intervalNanos / 2, 250_000), () -> sendVotes(sender));
         });
   }
 
-  private void sendVotes(PacedSender sender) {
+  private void sendVotes(PacedSender<VoteRows> sender) {
     long endNumber = schedule.countCheckouts(System.nanoTime() - schedule.startNanos());
     for (int part = 0; part < nextNumbers.length; part++) {
       for (; nextNumbers[part] < endNumber; nextNumbers[part] += schedule.groupIds().length) {
         WriteVote vote = createVote(nextNumbers[part], part);
         int groupId = GroupIds.getShardGroupId(vote.transactionId().shard());
         Connection connection = cluster.getConnection(cluster.getLeaderId(groupId), groupId);
-        if (connection != null) {
+        if (connection != null && connection.supportsVersion(Versions.V4)) {
+          sender.openBatch(connection).addVote(vote);
+        } else if (connection != null) {
           sender.sendMessage(connection, vote);
         }
       }
@@ -167,11 +173,15 @@ final class SyntheticBroker {
         /* baseOffset= */ number / schedule.groupIds().length,
         new ReturnAddress(gatewayId, 0, number),
         Peer.ANONYMOUS,
-        Versions.LATEST);
+        Versions.LATEST,
+        schedule.groupIds()[index]);
   }
 
   private void handleMessage(Connection connection, Message message) {
-    if (message instanceof PushOutcome push && push.committed()) {
+    if (message instanceof OutcomeBatch batch) {
+      OutcomeRows.readPushes(batch, push -> handleMessage(connection, push));
+      OutcomeRows.readCommits(batch, (number, writes, commit) -> countCommit(number));
+    } else if (message instanceof PushOutcome push && push.committed()) {
       pushCount++;
     } else if (message instanceof ClientResponse response
         && MessageCodec.INSTANCE.decode(response.message()) instanceof StableCommit) {

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ public final class SimulatedNetwork {
   private final Set<String> unpoweredHosts = new HashSet<>();
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private DelayRange defaultDelay = new DelayRange(50_000, 500_000);
+  private Function<Message, List<Message>> splitter = List::of;
   private Interceptor interceptor = (sourceHost, targetHost, message) -> 0;
   private int createdConnectionCount;
 
@@ -71,6 +73,15 @@ public final class SimulatedNetwork {
   /** Adds {@code delay} to every packet that {@code host} sends. */
   public void setSendDelay(String host, Duration delay) {
     sendDelayNanosByHost.put(host, delay.toNanos());
+  }
+
+  /** Replaces each message with the results of {@code splitter}, which are intercepted singly. */
+  public void setSplitter(Function<Message, List<Message>> splitter) {
+    this.splitter = splitter;
+  }
+
+  List<Message> splitMessage(Message message) {
+    return splitter.apply(message);
   }
 
   public void setInterceptor(Interceptor interceptor) {

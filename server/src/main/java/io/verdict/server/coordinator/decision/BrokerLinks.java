@@ -5,14 +5,24 @@ import static java.util.Objects.requireNonNull;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
+import io.verdict.protocol.message.CoordinatorMessage.StableCommit;
+import io.verdict.protocol.message.GatewayMessage.ClientResponse;
+import io.verdict.protocol.message.GatewayMessage.VotedRequest;
+import io.verdict.protocol.message.GatewayMessage.WritesAcknowledged;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.MessageCodec;
+import io.verdict.protocol.message.OutcomeRows;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.gateway.Gateway;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.PacedSender;
 import io.verdict.server.runtime.ShardPacketBudget;
+import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +33,7 @@ public final class BrokerLinks {
 
   private final ClusterView cluster;
   private final Clock clock;
-  private final PacedSender sender;
+  private final PacedSender<OutcomeRows> sender;
 
   /** By node id and loop index, the connections on which brokers send votes. */
   private final Int2ObjectHashMap<@Nullable Connection[]> relaysByNodeId =
@@ -34,8 +44,10 @@ public final class BrokerLinks {
     clock = context.loop();
     ShardPacketBudget budget = new ShardPacketBudget(cluster);
     sender =
-        new PacedSender(
-            context.loop(), connectionCount -> connectionCount * budget.getPacketIntervalNanos());
+        new PacedSender<>(
+            context.loop(),
+            OutcomeRows::new,
+            connectionCount -> connectionCount * budget.getPacketIntervalNanos());
   }
 
   /**
@@ -51,19 +63,48 @@ public final class BrokerLinks {
   }
 
   /** A push may be dropped, because a partition inquires about whatever stays open. */
-  void pushOutcome(PushOutcome push) {
-    sendToLoop(cluster.getLeaderId(push.groupId()), push.groupId(), push);
+  void pushOutcome(int groupId, TransactionId id, boolean isCommitted) {
+    Connection connection = findConnection(cluster.getLeaderId(groupId), groupId);
+    if (connection == null) {
+      return;
+    }
+    if (connection.supportsVersion(Versions.V4)) {
+      sender.openBatch(connection).addPush(groupId, id, isCommitted);
+    } else {
+      sender.sendMessage(connection, new PushOutcome(groupId, id, isCommitted));
+    }
   }
 
-  /** Sends or drops {@code message}. {@code groupId} is a partition, or else a loop index. */
-  void sendToLoop(int nodeId, int groupId, Message message) {
+  /**
+   * Sends or drops the acknowledgement of a transaction's voting writes, and then {@code answer}.
+   */
+  void sendAnswer(
+      VotedRequest request, long clientId, TransactionId id, long[] baseOffsets, Message answer) {
+    Connection connection = findConnection(request.gatewayId(), request.loopIndex());
+    if (connection == null) {
+      return;
+    }
+    if (answer instanceof StableCommit commit
+        && commit.transactionId().equals(id)
+        && connection.supportsVersion(Versions.V4)) {
+      sender.openBatch(connection).addCommit(clientId, baseOffsets, commit);
+      return;
+    }
+    for (Message message : List.of(new WritesAcknowledged(id, baseOffsets), answer)) {
+      byte[] encoded = MessageCodec.INSTANCE.encode(message, request.wireVersion());
+      if (encoded.length <= Gateway.MAX_NESTED_BYTES) {
+        sender.sendMessage(connection, new ClientResponse(clientId, encoded));
+      }
+    }
+  }
+
+  /** Returns null if messages must be dropped. {@code groupId} is a partition, or a loop index. */
+  private @Nullable Connection findConnection(int nodeId, int groupId) {
     Connection connection = findRelay(nodeId, groupId);
     if (connection == null) {
       connection = cluster.getConnection(nodeId, groupId);
     }
-    if (connection != null && connection.isWritable()) {
-      sender.sendMessage(connection, message);
-    }
+    return connection != null && connection.isWritable() ? connection : null;
   }
 
   /**

@@ -10,9 +10,9 @@ import io.verdict.protocol.message.DecisionReadMessage.Finding;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.coordinator.format.LoggedCommit;
 import io.verdict.server.coordinator.format.ProducerEpoch;
 import io.verdict.server.coordinator.format.StateLogEntry;
-import io.verdict.server.coordinator.format.StateRecord;
 import io.verdict.server.coordinator.state.ShardState;
 import io.verdict.server.raft.Replica;
 import java.util.ArrayList;
@@ -97,10 +97,8 @@ public final class DecisionReadServer {
       LogEntry entry = getEntry(++scannedIndex);
       scannedTerm = entry.term();
       if (entry.type() == LogEntry.Type.COMMAND) {
-        for (StateRecord record : StateLogEntry.decodePayload(entry.payload()).records()) {
-          if (record instanceof StateRecord.Commit commit) {
-            unappliedCommits.put(commit.transactionId(), scannedIndex);
-          }
+        for (LoggedCommit commit : StateLogEntry.decodePayload(entry.payload()).listCommits()) {
+          unappliedCommits.put(commit.transactionId(), scannedIndex);
         }
       }
     }

@@ -1,7 +1,6 @@
 package io.verdict.server.coordinator.decision;
 
 import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.state.ShardState;
@@ -89,7 +88,7 @@ public final class DecisionResponder {
         Objects.requireNonNullElse(state.getSettledOutcomes().findDecision(id), decision)
             .isCommitted();
     for (int groupId : participantGroupIds) {
-      brokers.pushOutcome(new PushOutcome(groupId, id, isCommitted));
+      brokers.pushOutcome(groupId, id, isCommitted);
     }
   }
 }

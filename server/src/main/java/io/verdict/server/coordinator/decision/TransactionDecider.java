@@ -1,14 +1,17 @@
 package io.verdict.server.coordinator.decision;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
 import io.verdict.protocol.message.TraceMessage.Stage;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Clock;
+import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.trace.Tracer;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.format.KeyRecord;
+import io.verdict.server.coordinator.format.LoggedCommit;
 import io.verdict.server.coordinator.format.ProducerEpoch;
 import io.verdict.server.coordinator.format.StateRecord;
 import io.verdict.server.coordinator.key.KeyManager;
@@ -213,7 +216,7 @@ public final class TransactionDecider {
       // A producer that misses this error sees the abort, and its next attempt gets the error.
       responder.sendUndecided(request, ageError);
       appendAbort(pending, AbortReason.WRITE_FAILED, null);
-    } else if (keyRecord instanceof KeyRecord.Committed committed) {
+    } else if (keyRecord instanceof KeyRecord.Commit committed) {
       appendAbort(pending, AbortReason.DUPLICATE_KEY, committed.winner());
     } else if (keyRecord != null) {
       appendAbort(pending, AbortReason.KEY_CLOSED, null);
@@ -222,14 +225,26 @@ public final class TransactionDecider {
     } else if (state.getLogTimeMillis() > request.deadlineLogTimeMillis()) {
       appendAbort(pending, AbortReason.TIMED_OUT, null);
     } else {
-      LongConsumer onCommit = index -> completeDecision(pending, new Decision.Commit(index));
-      String key = request.idempotencyKey();
-      if (key == null) {
-        log.appendRecord(new StateRecord.Commit(request.id(), null), onCommit);
-      } else {
-        keys.appendCommit(request.id(), key, onCommit);
-      }
+      appendCommit(pending, request.idempotencyKey());
     }
+  }
+
+  private void appendCommit(PendingDecision pending, @Nullable String key) {
+    TransactionId id = pending.request.id();
+    Connection connection = pending.request.requester().connection();
+    TransactionRegistration registration = state.getRegistry().findRegistration(id);
+    LongConsumer onCommit = index -> completeDecision(pending, new Decision.Commit(index));
+    log.appendCommit(
+        id,
+        key,
+        registration != null && pending.participantGroupIds.length == 0
+            ? registration.groupIds()
+            : pending.participantGroupIds,
+        groupId ->
+            connection instanceof VoteCollector.Tally votes
+                ? votes.findOffset(groupId)
+                : LoggedCommit.UNKNOWN_OFFSET,
+        key == null ? onCommit : keys.useKey(key, id, onCommit));
   }
 
   /** A Kafka producer names no participants, but they are registered or have inquired. */

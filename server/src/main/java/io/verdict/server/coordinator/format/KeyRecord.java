@@ -8,9 +8,29 @@ public sealed interface KeyRecord {
   /** Returns the index of the entry that committed or closed the key. */
   long logIndex();
 
-  /** A committed key; {@code permanent} exempts it from expiry. */
+  /** A committed key. */
+  sealed interface Commit extends KeyRecord {
+    TransactionId winner();
+
+    /** Returns whether the key is exempt from expiry. */
+    default boolean permanent() {
+      return false;
+    }
+
+    /** Returns the leader's clock at the commit, in seconds since 1970, or 0 if it is unknown. */
+    default long commitTimeSeconds() {
+      return 0;
+    }
+  }
+
+  /** A key that a handle has retained, or that committed before cluster version 4. */
   @Tag(1)
-  record Committed(TransactionId winner, long logIndex, boolean permanent) implements KeyRecord {}
+  record Committed(TransactionId winner, long logIndex, boolean permanent) implements Commit {}
+
+  /** A key that committed in cluster version 4. It takes 4 bytes more than {@link Committed}. */
+  @Tag(4)
+  record DatedCommit(TransactionId winner, long logIndex, long commitTimeSeconds)
+      implements Commit {}
 
   /** A closed key. It never expires, but is no answer for a commit that had already expired. */
   sealed interface Closure extends KeyRecord {

@@ -1,5 +1,7 @@
 package io.verdict.server.coordinator.format;
 
+import io.verdict.protocol.transaction.TransactionId;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -23,5 +25,45 @@ public record StateLogEntry(
 
   public byte[] encodePayload() {
     return CODEC.encode(this);
+  }
+
+  /** Returns the commits in their order, whichever records hold them. */
+  public List<LoggedCommit> listCommits() {
+    List<LoggedCommit> commits = new ArrayList<>();
+    for (StateRecord record : records) {
+      if (record instanceof StateRecord.CommitBatch batch) {
+        CommitBatchReader reader = new CommitBatchReader(batch);
+        while (reader.advanceToNextCommit()) {
+          commits.add(reader.createCommit());
+        }
+      } else if (record instanceof StateRecord.Commit commit) {
+        commits.add(
+            new LoggedCommit(
+                commit.transactionId(), commit.idempotencyKey(), new int[0], new long[0], 0));
+      }
+    }
+    return commits;
+  }
+
+  /** Returns the records that {@link #listCommits} does not cover. */
+  public List<StateRecord> listOtherRecords() {
+    return records.stream()
+        .filter(
+            record ->
+                !(record instanceof StateRecord.CommitBatch
+                    || record instanceof StateRecord.Commit))
+        .toList();
+  }
+
+  /** Returns the transactions that this entry commits or aborts by name. */
+  public List<TransactionId> listDecidedIds() {
+    List<TransactionId> ids = new ArrayList<>();
+    listCommits().forEach(commit -> ids.add(commit.transactionId()));
+    for (StateRecord record : records) {
+      if (record instanceof StateRecord.Abort abort) {
+        ids.add(abort.transactionId());
+      }
+    }
+    return ids;
   }
 }

@@ -14,9 +14,23 @@ import org.jspecify.annotations.Nullable;
  * uncommitted ones, so applying it is unconditional and never reads the key-value store.
  */
 public sealed interface StateRecord {
-  /** Commits an undecided transaction of an open epoch, and its unused key if it has one. */
+  /**
+   * Commits an undecided transaction of an open epoch, and its unused key if it has one. Readers
+   * use {@link StateLogEntry#listCommits}, which covers {@link CommitBatch} too.
+   */
   @Tag(1)
   record Commit(TransactionId transactionId, @Nullable String idempotencyKey)
+      implements StateRecord {}
+
+  /**
+   * Replaces all {@link Commit} records of an entry in cluster version 4, and is its first record.
+   *
+   * @param rows for each commit: its producer id, epoch and sequence, the length of its key or 0,
+   *     the number of its participants, and the group id and offset of each
+   * @param keys the concatenated keys, in UTF-8
+   */
+  @Tag(60)
+  record CommitBatch(int shard, long wallClockMillis, long[] rows, byte[] keys)
       implements StateRecord {}
 
   /** Aborts an undecided transaction of an open epoch. */

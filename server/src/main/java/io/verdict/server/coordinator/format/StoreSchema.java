@@ -87,10 +87,11 @@ public final class StoreSchema {
     this.generationTimestamps = new GenerationTimestamps(store, ZERO_DIGEST_KEY);
   }
 
-  public void putGenerationKey(long tableId, byte[] key, KeyRecord record, long logTimeMillis)
+  public void putGenerationKeys(
+      long tableId, List<byte[]> keys, List<KeyRecord> records, long logTimeMillis)
       throws IOException {
     generationTimestamps.stampTable(tableId, logTimeMillis);
-    putKey(tableId, key, record);
+    putKeys(tableId, keys, records);
   }
 
   /** Timestamps the keys up to a snapshot, if an earlier release or a copy has written some. */
@@ -104,13 +105,17 @@ public final class StoreSchema {
     advanceIndex(STAMPED_INDEX_KEY, index);
   }
 
-  public void putOpenEndedKey(byte[] key, KeyRecord record, long logTimeMillis) throws IOException {
-    putKey(openEndedTables.prepareTable(logTimeMillis), key, record);
+  public void putOpenEndedKeys(List<byte[]> keys, List<KeyRecord> records, long logTimeMillis)
+      throws IOException {
+    putKeys(openEndedTables.prepareTable(logTimeMillis), keys, records);
   }
 
-  /** {@code key} is a result of {@link #encodeKey}, here and in the other methods for keys. */
-  public void putKey(long tableId, byte[] key, KeyRecord record) {
-    bufferWrite(tableId, key, KEY_CODEC.encode(record));
+  /** {@code keys} are results of {@link #encodeKey}, here and in the other methods for keys. */
+  public void putKeys(long tableId, List<byte[]> keys, List<KeyRecord> records) {
+    List<KeyValueStore.Entry> writes = getWrites(tableId);
+    for (int index = 0; index < keys.size(); index++) {
+      writes.add(new KeyValueStore.Entry(keys.get(index), KEY_CODEC.encode(records.get(index))));
+    }
   }
 
   public void putPage(long producerId, int epoch, OutcomePage.Image page) {
@@ -428,9 +433,11 @@ public final class StoreSchema {
   }
 
   private void bufferWrite(long tableId, byte[] key, byte[] value) {
-    writesByTable
-        .computeIfAbsent(tableId, unused -> new ArrayList<>())
-        .add(new KeyValueStore.Entry(key, value));
+    getWrites(tableId).add(new KeyValueStore.Entry(key, value));
+  }
+
+  private List<KeyValueStore.Entry> getWrites(long tableId) {
+    return writesByTable.computeIfAbsent(tableId, unused -> new ArrayList<>());
   }
 
   private byte @Nullable [] getPermanentValue(byte[] key) throws IOException {

@@ -57,7 +57,7 @@ record KeyAbsenceValidator(ShardState state, CoordinatorConfig config) {
 
   /** Returns why {@code record} is no answer for a key that is {@code ageMillis} old, or NONE. */
   ErrorCode getAgeError(@Nullable KeyRecord record, long ageMillis) {
-    if (record instanceof KeyRecord.Committed) {
+    if (record instanceof KeyRecord.Commit) {
       return ErrorCode.NONE;
     }
     if (ageMillis > getLossAgeMillis(findPrecedingLoss(record))) {
@@ -73,7 +73,7 @@ record KeyAbsenceValidator(ShardState state, CoordinatorConfig config) {
    */
   ErrorCode getHandleError(
       @Nullable KeyRecord record, long logTimeMillis, boolean hasCreationTime) {
-    if (record instanceof KeyRecord.Committed) {
+    if (record instanceof KeyRecord.Commit) {
       return mayHaveLostAnswer(record, logTimeMillis) ? ErrorCode.OUTCOME_LOST : ErrorCode.NONE;
     }
     if (mayHaveLostCommit(record, logTimeMillis)) {

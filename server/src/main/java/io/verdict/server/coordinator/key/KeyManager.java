@@ -85,13 +85,12 @@ public final class KeyManager {
         });
   }
 
-  /** Commits a transaction with a key that {@link #readKey} is reporting as unused. */
-  public void appendCommit(TransactionId id, String key, LongConsumer onCommit) {
-    appendKeyRecord(
-        key,
-        new StateRecord.Commit(id, key),
-        index -> new KeyRecord.Committed(id, index, false),
-        onCommit);
+  /**
+   * Uses a key that is being reported as unused. The caller appends the commit of {@code id} at
+   * once, with the returned callback in place of {@code onCommit}.
+   */
+  public LongConsumer useKey(String key, TransactionId id, LongConsumer onCommit) {
+    return addRecentKey(key, index -> new KeyRecord.Committed(id, index, false), onCommit);
   }
 
   /** Returns why a transaction must neither commit its key nor report {@code record}, or NONE. */
@@ -215,7 +214,7 @@ public final class KeyManager {
           index ->
               connection.send(createStatus(request.requestId(), closure.createKeyRecord(index))));
     } else {
-      if (hasHandle && record instanceof KeyRecord.Committed committed && !committed.permanent()) {
+      if (hasHandle && record instanceof KeyRecord.Commit committed && !committed.permanent()) {
         appendKeyRecord(
             key,
             new StateRecord.RetainKey(key, committed.winner(), committed.logIndex()),
@@ -247,20 +246,23 @@ public final class KeyManager {
       StateRecord record,
       LongFunction<KeyRecord> createKeyRecord,
       LongConsumer onCommit) {
+    log.appendRecord(record, addRecentKey(key, createKeyRecord, onCommit));
+  }
+
+  private LongConsumer addRecentKey(
+      String key, LongFunction<KeyRecord> createKeyRecord, LongConsumer onCommit) {
     RecentKey recentKey = new RecentKey(createKeyRecord.apply(0));
     recentKeys.put(key, recentKey);
-    log.appendRecord(
-        record,
-        index -> {
-          recentKey.record = createKeyRecord.apply(index);
-          store.runAfterSubmittedReads(() -> recentKeys.remove(key, recentKey));
-          onCommit.accept(index);
-        });
+    return index -> {
+      recentKey.record = createKeyRecord.apply(index);
+      store.runAfterSubmittedReads(() -> recentKeys.remove(key, recentKey));
+      onCommit.accept(index);
+    };
   }
 
   private KeyStatus createStatus(long requestId, @Nullable KeyRecord record) {
     long retentionMillis = horizon.getCompleteAgeMillis();
-    if (record instanceof KeyRecord.Committed committed) {
+    if (record instanceof KeyRecord.Commit committed) {
       return new KeyStatus(
           requestId,
           ErrorCode.NONE,

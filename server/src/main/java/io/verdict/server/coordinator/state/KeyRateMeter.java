@@ -19,8 +19,8 @@ public final class KeyRateMeter {
     newer = older;
   }
 
-  public void countKey() {
-    keyCount++;
+  public void countKeys(int count) {
+    keyCount += count;
   }
 
   /** Takes the log's time, so that a replay does not look like a burst. */

@@ -6,8 +6,13 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.CoordinatorConfig;
+import io.verdict.server.coordinator.format.CommitBatchWriter;
 import io.verdict.server.coordinator.format.ProducerEpoch;
 import io.verdict.server.coordinator.format.StateLogEntry;
 import io.verdict.server.coordinator.format.StateRecord;
@@ -17,7 +22,9 @@ import io.verdict.server.runtime.LoopContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's log as its leader uses it during one term. The records of one iteration share an entry.
@@ -40,6 +47,7 @@ public final class LeaderLog {
   private final Replica replica;
 
   private final DataLossHistory lossHistory;
+  private final ClusterMetadata metadata;
   private final EventLoop loop;
   private final CoordinatorConfig config;
   private final long term;
@@ -62,6 +70,7 @@ public final class LeaderLog {
   private boolean active = true;
 
   private static final class Batch {
+    final CommitBatchWriter commits = new CommitBatchWriter();
     final List<StateRecord> records = new ArrayList<>();
     final List<LongConsumer> callbacks = new ArrayList<>();
     long index;
@@ -76,6 +85,7 @@ public final class LeaderLog {
     long logTimeMillis = state.getLogTimeMillis();
     this.budgets = shardBudgets.createChildren();
     this.replica = replica;
+    this.metadata = context.cluster().getMetadata();
     this.loop = context.loop();
 
     this.lossHistory = state.getLossHistory();
@@ -125,12 +135,41 @@ public final class LeaderLog {
   }
 
   public void appendRecord(StateRecord record) {
-    if (bufferedBatches.isEmpty()
-        || bufferedBatches.getLast().records.size() >= MAX_RECORDS_PER_ENTRY) {
-      bufferedBatches.add(new Batch());
+    openBatch().records.add(record);
+  }
+
+  /**
+   * Appends the commit of an undecided transaction, as {@link #appendRecord} does. It may precede
+   * the earlier records of its entry, none of which changes its epoch, uses its key or decides it.
+   *
+   * @param getOffset as in {@link CommitBatchWriter#addCommit}
+   */
+  public void appendCommit(
+      TransactionId id,
+      @Nullable String key,
+      int[] participantGroupIds,
+      IntToLongFunction getOffset,
+      LongConsumer onCommit) {
+    Batch batch = openBatch();
+    if (metadata.getClusterVersion() >= Versions.V4) {
+      batch.commits.addCommit(id, key, participantGroupIds, getOffset);
+    } else {
+      batch.records.add(new StateRecord.Commit(id, key));
     }
-    bufferedBatches.getLast().records.add(record);
+    batch.callbacks.add(onCommit);
+  }
+
+  /** Returns the batch that takes the next record, whose flush is scheduled. */
+  private Batch openBatch() {
+    Batch batch = bufferedBatches.peekLast();
+    if (batch == null
+        || batch.commits.isFull()
+        || batch.commits.getCommitCount() + batch.records.size() >= MAX_RECORDS_PER_ENTRY) {
+      batch = new Batch();
+      bufferedBatches.add(batch);
+    }
     scheduleFlush();
+    return batch;
   }
 
   /** Appends {@code record}; {@code onCommit} receives the index of its entry. */
@@ -237,6 +276,12 @@ public final class LeaderLog {
   }
 
   private void appendBatch(Batch batch) {
+    if (batch.commits.getCommitCount() > 0) {
+      batch.records.add(
+          0,
+          batch.commits.createRecord(
+              GroupIds.getShard(replica.getGroupId()), loop.getWallClockMillis()));
+    }
     endsWithRecords = !batch.records.isEmpty();
     lastEntryLogTimeMillis = getLogTimeMillis();
     if (lastEntryLogTimeMillis >= nextWallClockLogTimeMillis) {

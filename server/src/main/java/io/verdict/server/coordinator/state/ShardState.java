@@ -7,12 +7,14 @@ import io.verdict.protocol.message.CoordinatorMessage.EpochChange;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.coordinator.format.CommitBatchReader;
 import io.verdict.server.coordinator.format.KeyRecord;
 import io.verdict.server.coordinator.format.LogIndexBlock;
 import io.verdict.server.coordinator.format.OutcomePage;
 import io.verdict.server.coordinator.format.ProducerEpoch;
 import io.verdict.server.coordinator.format.StateLogEntry;
 import io.verdict.server.coordinator.format.StateRecord;
+import io.verdict.server.coordinator.format.StoreSchema;
 import io.verdict.server.coordinator.format.VersionedCodec;
 import io.verdict.server.coordinator.format.WithheldOutcomes;
 import io.verdict.server.coordinator.store.ShardStore;
@@ -21,6 +23,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -208,13 +211,14 @@ public final class ShardState {
   }
 
   private void applyRecord(long index, StateRecord record, long previousLogTimeMillis) {
-    if (record instanceof StateRecord.Commit commit) {
+    if (record instanceof StateRecord.CommitBatch batch) {
+      applyCommits(index, batch);
+    } else if (record instanceof StateRecord.Commit commit) {
       applyDecision(commit.transactionId(), new Decision.Commit(index));
       String key = commit.idempotencyKey();
       if (key != null) {
-        keyRate.countKey();
-        store.putCommittedKey(
-            key, new KeyRecord.Committed(commit.transactionId(), index, false), getLogTimeMillis());
+        KeyRecord keyRecord = new KeyRecord.Committed(commit.transactionId(), index, false);
+        putCommittedKeys(List.of(StoreSchema.encodeKey(key)), List.of(keyRecord));
       }
     } else if (record instanceof StateRecord.Abort abort) {
       applyDecision(
@@ -277,6 +281,31 @@ public final class ShardState {
     } else {
       throw new InvariantViolation("Unhandled state record: " + record);
     }
+  }
+
+  private void applyCommits(long index, StateRecord.CommitBatch batch) {
+    Decision decision = new Decision.Commit(index);
+    long timeSeconds = TimeUnit.MILLISECONDS.toSeconds(batch.wallClockMillis());
+    List<byte[]> keys = new ArrayList<>();
+    List<KeyRecord> keyRecords = new ArrayList<>();
+    CommitBatchReader reader = new CommitBatchReader(batch);
+    while (reader.advanceToNextCommit()) {
+      TransactionId id = reader.getTransactionId();
+      applyDecision(id, decision);
+      byte[] key = reader.createStoreKey();
+      if (key != null) {
+        keys.add(key);
+        keyRecords.add(new KeyRecord.DatedCommit(id, index, timeSeconds));
+      }
+    }
+    if (!keys.isEmpty()) {
+      putCommittedKeys(keys, keyRecords);
+    }
+  }
+
+  private void putCommittedKeys(List<byte[]> keys, List<KeyRecord> keyRecords) {
+    keyRate.countKeys(keys.size());
+    store.putCommittedKeys(keys, keyRecords, getLogTimeMillis());
   }
 
   private void applyOpen(StateRecord.OpenEpoch open) {

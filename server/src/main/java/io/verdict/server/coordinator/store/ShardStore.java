@@ -93,10 +93,11 @@ public final class ShardStore implements StateMachine.ExternalState {
     final List<Consumer<@Nullable KeyRecord>> keyCallbacks = new ArrayList<>();
     final List<Query<Runnable>> queries = new ArrayList<>();
     final List<Runnable> completionTasks = new ArrayList<>();
+    int writtenRecordCount;
     long submitNanos;
 
     int getOperationCount() {
-      return writes.size() + keys.size() + queries.size();
+      return writtenRecordCount + keys.size() + queries.size();
     }
   }
 
@@ -203,19 +204,19 @@ public final class ShardStore implements StateMachine.ExternalState {
     }
   }
 
-  public void putCommittedKey(String key, KeyRecord record, long logTimeMillis) {
-    putCommittedKey(StoreSchema.encodeKey(key), record, logTimeMillis);
-  }
-
-  /** {@code key} is a result of {@link StoreSchema#encodeKey}. */
-  public void putCommittedKey(byte[] key, KeyRecord record, long logTimeMillis) {
-    filter.addKey(key);
-    if (hasPermanentKeys) {
-      queueWrite(schema -> schema.putOpenEndedKey(key, record, logTimeMillis));
-      return;
-    }
-    long tableId = (logTimeMillis / keyGenerationMillis + 1) * keyGenerationMillis;
-    queueWrite(schema -> schema.putGenerationKey(tableId, key, record, logTimeMillis));
+  /** Stores each result of {@link StoreSchema#encodeKey} with the record at the same index. */
+  public void putCommittedKeys(List<byte[]> keys, List<KeyRecord> records, long logTimeMillis) {
+    keys.forEach(filter::addKey);
+    queueWrite(
+        schema -> {
+          if (hasPermanentKeys) {
+            schema.putOpenEndedKeys(keys, records, logTimeMillis);
+          } else {
+            long tableId = (logTimeMillis / keyGenerationMillis + 1) * keyGenerationMillis;
+            schema.putGenerationKeys(tableId, keys, records, logTimeMillis);
+          }
+        },
+        keys.size());
   }
 
   /** Stores {@code block} for as long as the log holds the entry at {@code logIndex}. */
@@ -227,13 +228,20 @@ public final class ShardStore implements StateMachine.ExternalState {
   public void putPermanentKey(String key, KeyRecord record) {
     byte[] storeKey = StoreSchema.encodeKey(key);
     filter.addKey(storeKey);
-    queueWrite(schema -> schema.putKey(StoreSchema.PERMANENT_TABLE_ID, storeKey, record));
+    queueWrite(
+        schema ->
+            schema.putKeys(StoreSchema.PERMANENT_TABLE_ID, List.of(storeKey), List.of(record)));
   }
 
   /** Queues a write. Nobody waits for it, so it leaves with the next read, tick or full batch. */
   public void queueWrite(Write write) {
+    queueWrite(write, 1);
+  }
+
+  private void queueWrite(Write write, int recordCount) {
     batch.writes.add(write);
-    pendingWriteCount++;
+    batch.writtenRecordCount += recordCount;
+    pendingWriteCount += recordCount;
     if (batch.getOperationCount() >= MAX_BATCH_OPERATIONS) {
       submitBatch();
     }
@@ -254,7 +262,9 @@ public final class ShardStore implements StateMachine.ExternalState {
     scheduleSubmit();
   }
 
-  /** Reads a key unless the worker is busy, so that {@link #getStallNanos} reveals stalled reads. */
+  /**
+   * Reads a key unless the worker is busy, so that {@link #getStallNanos} reveals stalled reads.
+   */
   public void probeReads() {
     if (submittedBatches.isEmpty()) {
       readKey("", record -> {});
@@ -374,7 +384,7 @@ public final class ShardStore implements StateMachine.ExternalState {
 
   private void completeBatch(
       Batch submitted, @Nullable KeyRecord[] keyRecords, List<Runnable> queryCallbacks) {
-    pendingWriteCount -= submitted.writes.size();
+    pendingWriteCount -= submitted.writtenRecordCount;
     memory
         .requests()
         .queries()

@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.GatewayMessage.BacklogReport;
+import io.verdict.protocol.message.GatewayMessage.WriteVote;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.VoteRows;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MemoryBudget;
@@ -55,7 +58,7 @@ public final class ShardSender implements ClusterView.Listener {
   private final LoopContext context;
   private final ClusterView cluster;
   private final ShardPacketBudget budget;
-  private final PacedSender voteSender;
+  private final PacedSender<VoteRows> voteSender;
   private final Map<Connection, CongestionWindow> windows = new LinkedHashMap<>();
 
   /** The queues that have messages, each by deduplication key and oldest first. */
@@ -71,7 +74,8 @@ public final class ShardSender implements ClusterView.Listener {
     cluster = context.cluster();
     queueBudget = context.getBudget(MemoryUse.SHARD_MESSAGES);
     budget = new ShardPacketBudget(cluster);
-    voteSender = new PacedSender(context.loop(), connectionCount -> computeIntervalNanos());
+    voteSender =
+        new PacedSender<>(context.loop(), VoteRows::new, connectionCount -> computeIntervalNanos());
   }
 
   public void registerHandlers() {
@@ -160,7 +164,9 @@ public final class ShardSender implements ClusterView.Listener {
   }
 
   private void writeMessage(Kind kind, Connection connection, Message message) {
-    if (kind == Kind.VOTE) {
+    if (message instanceof WriteVote vote && connection.supportsVersion(Versions.V4)) {
+      voteSender.openBatch(connection).addVote(vote);
+    } else if (kind == Kind.VOTE) {
       voteSender.sendMessage(connection, message);
     } else {
       connection.send(message);

@@ -261,7 +261,8 @@ public final class VoteSender implements ClusterView.Listener {
                 response.baseOffset(),
                 returnAddress,
                 peer.principal(),
-                peer.wireVersion()));
+                peer.wireVersion(),
+                response.groupId()));
         votes.reportOverload(producer, transactionId.shard());
       } else {
         producer.send(message);

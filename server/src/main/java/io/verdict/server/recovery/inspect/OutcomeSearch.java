@@ -6,7 +6,6 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.format.StateLogEntry;
-import io.verdict.server.coordinator.format.StateRecord;
 import io.verdict.server.partition.log.PartitionEntries;
 import io.verdict.server.partition.log.WriteEntry;
 import io.verdict.server.partition.log.WriteKind;
@@ -19,7 +18,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.Utils;
-import org.jspecify.annotations.Nullable;
 
 /** Reads logs in full, to find the writes, markers and decisions of some transactions. */
 final class OutcomeSearch {
@@ -59,19 +57,12 @@ final class OutcomeSearch {
   }
 
   private void examineShardEntry(long index, LogEntry entry) {
-    for (StateRecord record : StateLogEntry.decodePayload(entry.payload()).records()) {
-      TransactionId id = getDecidedId(record);
-      if (id != null && ids.contains(id)) {
+    StateLogEntry decoded = StateLogEntry.decodePayload(entry.payload());
+    for (TransactionId id : decoded.listDecidedIds()) {
+      if (ids.contains(id)) {
         decisions.add(new FoundOutcomes.LoggedDecision(id, index, entry.term()));
       }
     }
-  }
-
-  private static @Nullable TransactionId getDecidedId(StateRecord record) {
-    if (record instanceof StateRecord.Commit commit) {
-      return commit.transactionId();
-    }
-    return record instanceof StateRecord.Abort abort ? abort.transactionId() : null;
   }
 
   private void examinePartitionEntry(int groupId, byte[] payload) {

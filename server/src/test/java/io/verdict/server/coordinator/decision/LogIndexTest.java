@@ -31,7 +31,7 @@ class LogIndexTest extends CoordinatorFixture {
     startCluster(
         StorageConfig.TINY,
         new CoordinatorConfig(
-            KEY_RETENTION, RESOLVE_WINDOW, IDLE_TIMEOUT, 1_000, 200_000, 20 << 10));
+            KEY_RETENTION, RESOLVE_WINDOW, IDLE_TIMEOUT, 1_000, 200_000, 28 << 10));
     decideTransactions(3 * OutcomePage.SIZE + 5);
     assertRetainedIndexes();
 

@@ -137,7 +137,7 @@ class KeyRetentionTest extends CoordinatorFixture {
     KeyRateMeter meter = new KeyRateMeter(0);
     for (long second = 1; second <= 5 * 86_400; second++) {
       if (second > 2 * 86_400) {
-        meter.countKey();
+        meter.countKeys(1);
       }
       meter.advanceTime(second * 1_000);
     }

@@ -241,9 +241,11 @@ class RocksDbStoreTest {
     long tableId = 1_000_000;
     KeyRecord record = new KeyRecord.Closed(0, 1);
     StoreSchema schema = new StoreSchema(store, Long.MAX_VALUE);
-    schema.putGenerationKey(tableId, StoreSchema.encodeKey("stamped"), record, 1_000);
+    schema.putGenerationKeys(
+        tableId, List.of(StoreSchema.encodeKey("stamped")), List.of(record), 1_000);
     schema.advanceStampedIndex(1);
-    schema.putKey(tableId, StoreSchema.encodeKey("written by release 0.2"), record);
+    schema.putKeys(
+        tableId, List.of(StoreSchema.encodeKey("written by release 0.2")), List.of(record));
     schema.completeWrites(50_000, 0, true);
 
     schema.stampKeysThrough(2, 100_000);

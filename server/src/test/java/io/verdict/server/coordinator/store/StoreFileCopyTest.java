@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.CoordinatorConfig;
 import io.verdict.server.coordinator.format.KeyRecord;
+import io.verdict.server.coordinator.format.StoreSchema;
 import io.verdict.server.raft.StateMachine.Chunk;
 import io.verdict.server.runtime.MemoryConfig;
 import io.verdict.server.runtime.NodeMemory;
@@ -199,7 +200,10 @@ class StoreFileCopyTest {
     source.<Boolean>waitForCallback(
         callback -> {
           for (int endCount = keyCount + count; keyCount < endCount; keyCount++) {
-            source.store.putCommittedKey("order-" + keyCount, createRecord(keyCount), 0);
+            source.store.putCommittedKeys(
+                List.of(StoreSchema.encodeKey("order-" + keyCount)),
+                List.of(createRecord(keyCount)),
+                0);
           }
           source.store.setApplied(keyCount, 0, 0);
           callback.accept(true);

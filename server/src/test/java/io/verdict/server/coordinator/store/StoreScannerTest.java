@@ -80,8 +80,10 @@ class StoreScannerTest {
     KeyValueStore store = createStore();
     StoreSchema schema = new StoreSchema(store, minTableBytes);
     for (int index = 0; index < KEYS.size(); index++) {
-      schema.putOpenEndedKey(
-          KEYS.get(index), new KeyRecord.Closed(0, index + 1), index * MILLIS_PER_KEY);
+      schema.putOpenEndedKeys(
+          List.of(KEYS.get(index)),
+          List.of(new KeyRecord.Closed(0, index + 1)),
+          index * MILLIS_PER_KEY);
       schema.completeWrites(0, 0);
       store.flushWrites();
     }
