@@ -33,6 +33,10 @@ No message and no write entry changes, and a broker of release 0.3 accepts the n
   Leaders now check every 500 ms, and the idle time falls to 1 s.
 - A queue of samples per partition, for exact idle times, would have been larger than the states. One sample gives one to three idle times.
 
+- The first version delivered a committed record twice, which an independent test found. A successor epoch with a lower sequence, or the successor of a client that counts from 0, replaced a state and then expired.
+  The bound did not cover the replaced epoch, and the broker still had its cached check of that epoch. Such a state now never expires.
+  Likewise a delayed write of an earlier epoch created a state that exempted the expired epoch from the bound. The bound now applies unless the state is of the same epoch.
+
 ## Deleted
 
 `TOO_MANY_PRODUCERS`, the client's pause after it, and the client's counter per partition.

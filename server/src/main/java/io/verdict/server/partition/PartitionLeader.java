@@ -244,7 +244,7 @@ public final class PartitionLeader {
       request.refuse(ErrorCode.PRODUCER_FENCED);
     } else if (previous != null && epoch == previous.epoch()) {
       continueEpoch(request, previous);
-    } else if (previous == null && isSequenceExpired(request)) {
+    } else if (isSequenceExpired(request)) {
       long acceptedSequence =
           Math.max(state.getMinTimedSequence(), context.sequenceClock().getSequence());
       request.callback().onComplete(ErrorCode.SEQUENCE_EXPIRED, acceptedSequence);

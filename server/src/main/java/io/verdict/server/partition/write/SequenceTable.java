@@ -20,7 +20,7 @@ public final class SequenceTable {
   private static final int NEXT_SEQUENCE = 2;
   private static final int LAST_BASE_OFFSET = 3;
 
-  /** Marks a state whose last write has a timed sequence, so that it can expire. */
+  /** Marks a state whose writes have ascending timed sequences, so that it can expire. */
   private static final long TIMED_BIT = 1L << 31;
 
   /** The same mark in an encoded epoch, of which earlier releases read only the low 32 bits. */
@@ -89,11 +89,19 @@ public final class SequenceTable {
   }
 
   public void putState(long producerId, SequenceState state) {
-    putState(producerId, state, /* isTimed= */ false);
+    putState(producerId, state, /* hasTimedSequence= */ false);
   }
 
-  public void putState(long producerId, SequenceState state, boolean isTimed) {
+  /**
+   * A state can expire only if a bound at its next sequence rejects every write that it replaces,
+   * also those of earlier epochs.
+   */
+  public void putState(long producerId, SequenceState state, boolean hasTimedSequence) {
     int slot = findSlot(producerId);
+    boolean isTimed =
+        hasTimedSequence
+            && (!isOccupied(slot)
+                || (isTimed(slot) && state.nextSequence() >= slots[slot + NEXT_SEQUENCE]));
     if (!isOccupied(slot) && isOverloaded(++size)) {
       resizeSlots();
       slot = findSlot(producerId);

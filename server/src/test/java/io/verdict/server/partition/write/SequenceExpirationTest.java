@@ -15,6 +15,8 @@ import io.verdict.server.partition.log.StateAccount;
 import io.verdict.server.runtime.MemoryUse;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A lower bound replaces the sequence state of idle native producers. */
 class SequenceExpirationTest {
@@ -57,6 +59,26 @@ class SequenceExpirationTest {
 
     assertThat(producer.sendAndWait(createWrite(sequence, "abandoned")).error())
         .isEqualTo(ErrorCode.SEQUENCE_EXPIRED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rejectsARetransmissionWhoseSuccessorHasALowerOrTimedSequence(boolean isTimed) {
+    long sequence = getCurrentSequence();
+    Write write = commitWrite(isTimed ? sequence + 1_000 : 0, "a");
+    commitWrite(new ScriptedProducer(fixture, 7, 2), sequence, "b");
+    fixture.runForMillis(EXPIRATION_MILLIS);
+
+    assertThat(producer.sendAndWait(write).error()).isEqualTo(ErrorCode.PRODUCER_FENCED);
+  }
+
+  @Test
+  void rejectsARetransmissionAfterADelayedWriteOfAnEarlierEpoch() {
+    Write write = commitWrite(getCurrentSequence(), "a");
+    fixture.runForMillis(EXPIRATION_MILLIS);
+    new ScriptedProducer(fixture, 7, 0).writeValues("delayed");
+
+    assertThat(producer.sendAndWait(write).error()).isEqualTo(ErrorCode.SEQUENCE_EXPIRED);
   }
 
   @Test
@@ -123,8 +145,12 @@ class SequenceExpirationTest {
   }
 
   private Write commitWrite(long sequence, String value) {
-    Write write = createWrite(sequence, value);
-    assertThat(producer.sendAndWait(write).error()).isEqualTo(ErrorCode.NONE);
+    return commitWrite(producer, sequence, value);
+  }
+
+  private Write commitWrite(ScriptedProducer writer, long sequence, String value) {
+    Write write = writer.createWrite(sequence, sequence, BrokerFixture.createBatch(value));
+    assertThat(writer.sendAndWait(write).error()).isEqualTo(ErrorCode.NONE);
     fixture.shard.pushOutcome(write.transactionId(), true);
     return write;
   }
