@@ -1,12 +1,18 @@
 package io.verdict.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import io.verdict.client.ClusterLoss;
+import io.verdict.client.internal.ClientConfig;
+import io.verdict.server.backup.archive.ObjectStore;
 import io.verdict.server.recovery.backup.ClusterBackup;
 import io.verdict.server.recovery.plan.Findings.UndeliveredBatch;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,8 +20,13 @@ import picocli.CommandLine.Option;
 /** {@code verdict backup}. */
 @Command(
     name = "backup",
-    description = "Back up and restore a whole cluster, while all its nodes are stopped.")
+    description =
+        "Back up and restore a whole cluster: online with a URL, or offline with --backup-dir.")
 final class BackupCommand {
+  private static final double MIN_INTERVAL_SECONDS = 0.1;
+  private static final double MAX_INTERVAL_SECONDS = 3_600;
+  private static final double MAX_RETENTION_DAYS = 36_500;
+
   record NodeReport(int nodeId, String directory) {}
 
   record RestoreReport(
@@ -37,32 +48,112 @@ final class BackupCommand {
   static final class BackupOption {
     @Option(
         names = "--backup-dir",
-        required = true,
         paramLabel = "DIR",
-        description = "The backup, which has a subdirectory for each node.")
-    Path directory;
+        description = "An offline backup, which has a subdirectory for each node.")
+    @Nullable Path directory;
 
     ClusterBackup getBackup() {
-      return new ClusterBackup(directory);
+      return new ClusterBackup(requireNonNull(directory));
+    }
+
+    boolean isOnline(ArchiveOptions archive) {
+      if ((directory == null) == (archive.url == null)) {
+        throw new IllegalArgumentException(
+            "Give either the URL of an online backup with --to or --from, or an offline one with --backup-dir");
+      }
+      return directory == null;
+    }
+
+    boolean isOnline(ArchiveOptions archive, PointOptions point) {
+      if (!isOnline(archive) && point.isGiven()) {
+        throw new IllegalArgumentException(
+            "An offline backup has no restore points for --point or --time");
+      }
+      return isOnline(archive);
+    }
+  }
+
+  @Command(
+      name = "run",
+      description =
+          "Copy a running cluster continuously. It continues the backup at the URL, and runs until it is stopped.")
+  void runArchiver(
+      @Option(
+              names = "--interval",
+              paramLabel = "SECONDS",
+              defaultValue = "1",
+              description = "The time between two restore points. Default: ${DEFAULT-VALUE}.")
+          double intervalSeconds,
+      @Option(
+              names = "--retention-days",
+              paramLabel = "DAYS",
+              description =
+                  "Keep restore points for at least this long. By default none is deleted.")
+          @Nullable Double retentionDays,
+      @Mixin ArchiveOptions archive,
+      @Mixin ClientOptions client,
+      @Mixin OutputOptions output)
+      throws IOException {
+    if (!(intervalSeconds >= MIN_INTERVAL_SECONDS && intervalSeconds <= MAX_INTERVAL_SECONDS)) {
+      throw new IllegalArgumentException(
+          "--interval must be from 0.1 to 3600 seconds, but is " + intervalSeconds);
+    } else if (retentionDays != null
+        && !(retentionDays > 0 && retentionDays <= MAX_RETENTION_DAYS)) {
+      throw new IllegalArgumentException(
+          "--retention-days must be above 0 and at most 36500, but is " + retentionDays);
+    }
+
+    ClientConfig config = new ClientConfig(client.readProperties());
+    new OnlineBackup(archive.openStore(), output)
+        .runArchiver(
+            config,
+            Duration.ofMillis(Math.round(intervalSeconds * 1_000)),
+            retentionDays == null
+                ? null
+                : Duration.ofMillis(Math.round(retentionDays * Duration.ofDays(1).toMillis())));
+  }
+
+  @Command(
+      name = "list",
+      description = "Show the restore points of an online backup, or the one that --time selects.")
+  void listPoints(
+      @Mixin ArchiveOptions archive, @Mixin PointOptions point, @Mixin OutputOptions output)
+      throws IOException {
+    OnlineBackup backup = new OnlineBackup(archive.openStore(), output);
+    if (point.isGiven()) {
+      backup.showPoint(point.findPoint(backup.store()));
+    } else {
+      backup.listChains();
     }
   }
 
   @Command(
       name = "create",
-      description = "Add one node to a backup. Start no node until all are added.")
-  void addNode(
+      description =
+          "Add a restore point of a running cluster to an online backup, or a stopped node to an offline one."
+              + " For an offline backup, start no node until all are added.")
+  void createBackup(
       @Option(
               names = "--data-dir",
-              required = true,
               paramLabel = "DIR",
-              description = "The node's data.dir.")
-          Path dataDirectory,
+              description = "The stopped node's data.dir.")
+          @Nullable Path dataDirectory,
       @Mixin BackupOption option,
+      @Mixin ArchiveOptions archive,
+      @Mixin ClientOptions client,
       @Mixin OutputOptions output)
       throws IOException {
+    if (option.isOnline(archive) == (dataDirectory != null)) {
+      throw new IllegalArgumentException("Give --data-dir with --backup-dir, and not with --to");
+    } else if (dataDirectory == null) {
+      ClientConfig config = new ClientConfig(client.readProperties());
+      new OnlineBackup(archive.openStore(), output).createPoint(config);
+      return;
+    }
+
     int nodeId = option.getBackup().addNode(dataDirectory);
     output.printReport(
-        new NodeReport(nodeId, option.directory.toString()),
+        new NodeReport(nodeId, option.getBackup().directory().toString()),
         () ->
             "Added node %d to %s. After the last node, run `verdict backup verify`."
                 .formatted(nodeId, option.directory));
@@ -70,14 +161,26 @@ final class BackupCommand {
 
   @Command(
       name = "verify",
-      description = "Check a backup's files, and that its nodes were copied in one stop.",
+      description =
+          "Check a restore point, by default the newest; or an offline backup's files, and that its nodes were copied in one stop.",
       exitCodeListHeading = "Exit codes:%n",
       exitCodeList = {
         "0:complete",
         "1:damaged, inconsistent, or not known to be from stopped nodes",
         "4:intact, but some nodes are missing"
       })
-  int verifyBackup(@Mixin BackupOption option, @Mixin OutputOptions output) throws IOException {
+  int verifyBackup(
+      @Mixin BackupOption option,
+      @Mixin ArchiveOptions archive,
+      @Mixin PointOptions point,
+      @Mixin OutputOptions output)
+      throws IOException {
+    if (option.isOnline(archive, point)) {
+      ObjectStore store = archive.openStore();
+      new OnlineBackup(store, output).verifyPoint(point.findPoint(store));
+      return ExitCode.SUCCESS;
+    }
+
     ClusterBackup.Summary summary = option.getBackup().checkManifests();
     for (int nodeId : summary.nodeIds()) {
       option.getBackup().checkFiles(nodeId);
@@ -123,8 +226,20 @@ final class BackupCommand {
               description = "Its data.dir, which must be empty.")
           Path dataDirectory,
       @Mixin BackupOption option,
+      @Mixin ArchiveOptions archive,
+      @Mixin PointOptions point,
       @Mixin OutputOptions output)
       throws IOException {
+    if (option.isOnline(archive, point)) {
+      if (!point.isGiven()) {
+        throw new IllegalArgumentException(
+            "Give --point or --time, so that every node gets the same restore point; see `verdict backup list`");
+      }
+      ObjectStore store = archive.openStore();
+      new OnlineBackup(store, output).restoreNode(point.findPoint(store), nodeId, dataDirectory);
+      return;
+    }
+
     ClusterBackup.Summary summary = option.getBackup().checkManifests();
     List<UndeliveredBatch> undeliveredBatches =
         option.getBackup().restoreNode(nodeId, dataDirectory);

@@ -1,7 +1,10 @@
 package io.verdict.cli;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.Streams;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictException;
+import io.verdict.server.health.ClusterSurvey;
 import io.verdict.server.health.Diagnosis;
 import io.verdict.server.health.Problem;
 import io.verdict.server.health.Problem.Status;
@@ -13,6 +16,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,9 +38,14 @@ final class HealthCommand implements Callable<Integer> {
   @Option(names = "--wait", paramLabel = "SECONDS", description = "Wait this long for health.")
   int waitSeconds;
 
-  record Report(boolean healthy, Status status, List<String> problems) {
-    Report(Status status, List<String> problems) {
-      this(status == Status.HEALTHY, status, problems);
+  /** {@code backupAgeSeconds} is null unless an archiver has reported a restore point. */
+  record Report(
+      boolean healthy,
+      Status status,
+      List<String> problems,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long backupAgeSeconds) {
+    Report(Status status, List<String> problems, @Nullable Long backupAgeSeconds) {
+      this(status == Status.HEALTHY, status, problems, backupAgeSeconds);
     }
 
     String formatText() {
@@ -46,7 +55,11 @@ final class HealthCommand implements Callable<Integer> {
             case DEGRADED -> "Degraded.";
             case OUTAGE -> "Outage.";
           };
-      return Stream.concat(Stream.of(heading), problems.stream()).collect(Collectors.joining("\n"));
+      Stream<String> backup =
+          Stream.ofNullable(backupAgeSeconds)
+              .map("The newest restore point is %d s old."::formatted);
+      return Streams.concat(Stream.of(heading), problems.stream(), backup)
+          .collect(Collectors.joining("\n"));
     }
   }
 
@@ -67,13 +80,15 @@ final class HealthCommand implements Callable<Integer> {
 
   private static Report checkHealth(VerdictAdmin admin) {
     try {
-      Diagnosis diagnosis =
-          new Diagnosis(new SurveyCollector(admin, RESPONSE_TIMEOUT).collectSurvey().join());
+      ClusterSurvey survey = new SurveyCollector(admin, RESPONSE_TIMEOUT).collectSurvey().join();
+      Diagnosis diagnosis = new Diagnosis(survey);
       return new Report(
-          diagnosis.getStatus(), diagnosis.getProblems().stream().map(Problem::message).toList());
+          diagnosis.getStatus(),
+          diagnosis.getProblems().stream().map(Problem::message).toList(),
+          survey.findBackupAge().map(age -> age.ageMillis() / 1_000).orElse(null));
     } catch (CompletionException failure) {
       if (failure.getCause() instanceof VerdictException cause) {
-        return new Report(Status.OUTAGE, List.of(String.valueOf(cause.getMessage())));
+        return new Report(Status.OUTAGE, List.of(String.valueOf(cause.getMessage())), null);
       }
       throw failure;
     }

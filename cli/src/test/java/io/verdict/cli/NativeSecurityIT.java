@@ -134,6 +134,19 @@ class NativeSecurityIT {
   }
 
   @Test
+  void backupNeedsReadAndAlterOnTheCluster(@TempDir Path archive) throws IOException {
+    String command = "backup create --to " + archive;
+    Map<String, Object> reader =
+        secure.createUser("cluster-reader", "--operation read --topic * --cluster");
+    Map<String, Object> archiver =
+        secure.createUser("archiver", "--operation read --cluster", "--operation alter --cluster");
+
+    assertThat(secure.runCommand(reader, command).error()).contains("READ and ALTER");
+    assertThat(archive).isEmptyDirectory();
+    assertThat(secure.runCommand(archiver, command).output()).contains("Created the restore point");
+  }
+
+  @Test
   void refusesAUserNameThatScramCannotTransmit() {
     assertThatThrownBy(() -> secure.createUser("zoë")).hasMessageContaining("only ASCII");
   }

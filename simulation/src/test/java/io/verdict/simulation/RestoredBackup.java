@@ -93,8 +93,8 @@ final class RestoredBackup {
       Scenario scenario, Function<SimulatedProcess, CompletableFuture<T>> action) {
     SimulatedProcess process = scenario.context.simulator.startProcess("restore", 1);
     CompletableFuture<T> result =
-        CompletableFuture.runAsync(() -> {}, process.getLoops().get(0))
-            .thenCompose(unused -> action.apply(process));
+        Steps.completeNow()
+            .thenComposeAsync(unused -> action.apply(process), process.getLoops().get(0));
     scenario.waitUntil(Duration.ofSeconds(60), result::isDone);
     process.losePower();
     return result.join();

@@ -4,6 +4,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.backup.archive.AsyncArchive;
 import io.verdict.server.backup.archive.Manifest;
 import io.verdict.server.backup.archive.ObjectStore;
+import io.verdict.server.backup.call.Steps;
 import io.verdict.server.backup.copy.Archiver;
 import io.verdict.server.backup.copy.SourceCluster;
 import io.verdict.testkit.simulator.SimulatedProcess;
@@ -67,8 +68,8 @@ final class SimulatedArchiver implements Archiver.Listener {
     process = started;
     lastRoundNanos = context.getNowNanos();
     EventLoop loop = started.getLoops().get(0);
-    return CompletableFuture.runAsync(() -> {}, loop)
-        .thenCompose(
+    return Steps.completeNow()
+        .thenComposeAsync(
             unused ->
                 action.apply(
                     new Archiver(
@@ -77,7 +78,8 @@ final class SimulatedArchiver implements Archiver.Listener {
                             loop,
                             cluster.nodes.stream().map(node -> node.config.listener()).toList()),
                         new AsyncArchive(loop, started, store),
-                        this)));
+                        this)),
+            loop);
   }
 
   @Override

@@ -156,4 +156,15 @@ public sealed interface BackupMessage extends Message {
   @Tag(15)
   record KeyPage(long requestId, long incarnationId, byte[] data, byte @Nullable [] nextCursor)
       implements Response {}
+
+  /**
+   * Tells a controller the time of the newest restore point, for the health check. It is not
+   * answered.
+   *
+   * @param maxAgeMillis the age at which that point is overdue, or 0 if the archiver has no
+   *     schedule
+   */
+  @Tag(16)
+  record ReportPoint(long requestId, long wallClockMillis, long maxAgeMillis)
+      implements BackupMessage {}
 }

@@ -28,6 +28,7 @@ public sealed interface HealthMessage extends Message {
    * @param calls the sum of the reports that producers have sent it since it started
    * @param certificate null if the requester may not describe the cluster, without TLS, and before
    *     wire version 4
+   * @param backupAge null unless an archiver has reported to this run of a controller
    */
   @Tag(2)
   record NodeHealth(
@@ -38,7 +39,8 @@ public sealed interface HealthMessage extends Message {
       List<Impairment> impairments,
       @Nullable List<OpenTransaction> blockers,
       CallReport calls,
-      @TaggedField(0) @Nullable CertificateStatus certificate)
+      @TaggedField(0) @Nullable CertificateStatus certificate,
+      @TaggedField(1) @Nullable BackupAge backupAge)
       implements HealthMessage {}
 
   /**
@@ -99,4 +101,14 @@ public sealed interface HealthMessage extends Message {
 
   /** A group that the sender leads with a quorum. */
   record LedGroup(int groupId, boolean fullyReplicated) {}
+
+  /**
+   * The age of the newest restore point, which is overdue after {@code maxAgeMillis} unless that is
+   * 0.
+   */
+  record BackupAge(long ageMillis, long maxAgeMillis) {
+    public boolean isOverdue() {
+      return maxAgeMillis > 0 && ageMillis > maxAgeMillis;
+    }
+  }
 }

@@ -4,12 +4,14 @@ import io.verdict.client.ClusterLoss;
 import io.verdict.client.ClusterStatus;
 import io.verdict.client.OpenTransaction;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.HealthMessage.BackupAge;
 import io.verdict.protocol.message.HealthMessage.GroupStates;
 import io.verdict.protocol.message.HealthMessage.LedGroup;
 import io.verdict.protocol.message.HealthMessage.NodeHealth;
 import io.verdict.protocol.message.NodeMessage.NodeStatus;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -59,6 +61,17 @@ public record ClusterSurvey(
         0,
         Math.max(unservedCount, cluster.partitionCount() - servedIds.size())
             - listOlderNodes().mapToInt(this::countServedPartitions).sum());
+  }
+
+  /**
+   * Returns the age of the newest restore point that an archiver has reported to a running
+   * controller.
+   */
+  public Optional<BackupAge> findBackupAge() {
+    return nodes.stream()
+        .flatMap(node -> Stream.ofNullable(node.health))
+        .flatMap(health -> Stream.ofNullable(health.backupAge()))
+        .min(Comparator.comparingLong(BackupAge::ageMillis));
   }
 
   /** Includes the partitions that the client may not describe. */

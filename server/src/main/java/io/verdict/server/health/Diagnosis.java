@@ -3,6 +3,7 @@ package io.verdict.server.health;
 import io.verdict.client.ClusterLoss;
 import io.verdict.client.ClusterStatus;
 import io.verdict.client.OpenTransaction;
+import io.verdict.protocol.message.HealthMessage.BackupAge;
 import io.verdict.protocol.message.HealthMessage.GroupStates;
 import io.verdict.protocol.message.HealthMessage.NodeHealth;
 import io.verdict.protocol.message.NodeMessage.NodeStatus;
@@ -41,6 +42,7 @@ public final class Diagnosis {
     checkPartitions();
     checkVersion();
     checkLoss();
+    survey.findBackupAge().filter(BackupAge::isOverdue).ifPresent(this::reportOverdueBackup);
     survey.nodes().forEach(this::checkNode);
     cluster.impairments().forEach(this::reportImpairment);
     cluster.controllers().forEach(controller -> checkImpairment(controller.nodeId()));
@@ -169,6 +171,15 @@ public final class Diagnosis {
     if (loss.needsAcknowledgement()) {
       problems.add(new Problem(Kind.UNACKNOWLEDGED_LOSS, null, loss.describeLoss()));
     }
+  }
+
+  private void reportOverdueBackup(BackupAge age) {
+    problems.add(
+        new Problem(
+            Kind.BACKUP_OVERDUE,
+            null,
+            "The backup has had no new restore point for over %d s. Check the output of verdict backup run."
+                .formatted(age.maxAgeMillis() / 1_000)));
   }
 
   private void checkVersion() {

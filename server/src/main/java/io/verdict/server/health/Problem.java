@@ -44,6 +44,8 @@ public record Problem(
     RACK_SHARED(Status.HEALTHY),
     /** Only the operator can end it, and it forbids no maintenance. */
     UNACKNOWLEDGED_LOSS(Status.HEALTHY),
+    /** The archiver is no node, so this forbids no maintenance. */
+    BACKUP_OVERDUE(Status.HEALTHY),
     /** A rolling upgrade waits for health after each node. */
     OLD_CLUSTER_VERSION(Status.HEALTHY);
 

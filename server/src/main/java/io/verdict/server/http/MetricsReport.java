@@ -47,6 +47,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -231,6 +232,14 @@ final class MetricsReport {
         "offline_partitions",
         "Partitions that no broker within this controller's reach leads with a quorum.",
         sample.survey().countOfflinePartitions());
+    addGauge(
+        "backup_age_seconds",
+        "Age of the newest restore point that an archiver has reported.",
+        sample
+            .survey()
+            .findBackupAge()
+            .map(age -> age.ageMillis() / 1e3)
+            .orElse(MAX_DAYS_LEFT * TimeUnit.DAYS.toSeconds(1)));
     GaugeSnapshot.Builder gauge =
         GaugeSnapshot.builder()
             .name(PREFIX + "problem")

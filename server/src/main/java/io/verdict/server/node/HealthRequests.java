@@ -18,6 +18,7 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.security.CertificateStatus;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
+import io.verdict.server.backup.source.PointTracker;
 import io.verdict.server.controller.RackSpread;
 import io.verdict.server.health.ReachabilityCheck;
 import io.verdict.server.identity.ForeignNodes;
@@ -40,7 +41,8 @@ record HealthRequests(
     LoopQueries loops,
     LogStore logStore,
     ForeignNodes foreignNodes,
-    Supplier<@Nullable CertificateStatus> certificateSource) {
+    Supplier<@Nullable CertificateStatus> certificateSource,
+    PointTracker backups) {
   /** A younger transaction is ordinary work in progress. */
   private static final long MIN_BLOCKER_AGE_MILLIS = 1_000;
 
@@ -175,6 +177,7 @@ record HealthRequests(
                 LatencyHistogram.sumBucketCounts(latencies),
                 latencies.stream().mapToLong(LatencyHistogram::getTotalNanos).sum(),
                 loops.getMetrics().stream().mapToLong(loop -> loop.unknownCalls().sum()).sum()),
-            error == ErrorCode.NONE ? certificateSource.get() : null));
+            error == ErrorCode.NONE ? certificateSource.get() : null,
+            backups.getAge()));
   }
 }

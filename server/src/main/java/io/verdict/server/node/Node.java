@@ -15,6 +15,7 @@ import io.verdict.runtime.KeyValueStore;
 import io.verdict.runtime.Worker;
 import io.verdict.server.backup.source.CutServer;
 import io.verdict.server.backup.source.LogServer;
+import io.verdict.server.backup.source.PointTracker;
 import io.verdict.server.controller.BrokerRegistration;
 import io.verdict.server.controller.Controller;
 import io.verdict.server.controller.DiscoveryHandler;
@@ -308,7 +309,11 @@ public final class Node {
     new RollbackReporter(context, directory, identityWorker, founding.shardCount());
     LogStore logStore = directory.getStorage().getLogStore(loopIndex);
     new HealthRequests(
-            loopQueries, logStore, foreignNodes, environment.network()::getCertificateStatus)
+            loopQueries,
+            logStore,
+            foreignNodes,
+            environment.network()::getCertificateStatus,
+            new PointTracker(context))
         .registerHandlers();
     RaftHost raft = new RaftHost(context, logStore, rollbackDetector, components.raft());
 

@@ -252,7 +252,8 @@ public final class MessageGuard {
             BackupMessage.TakeCut.class,
             BackupMessage.ReadLogs.class,
             BackupMessage.ReadHead.class,
-            BackupMessage.ReadKeys.class)) {
+            BackupMessage.ReadKeys.class,
+            BackupMessage.ReportPoint.class)) {
       addRule(
           type,
           (principal, request) -> {

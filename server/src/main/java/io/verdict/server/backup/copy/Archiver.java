@@ -23,6 +23,12 @@ public final class Archiver {
   private static final Duration MAX_SURVEY_INTERVAL = Duration.ofMinutes(1);
   private static final int SURVEYS_PER_RETENTION = 10;
 
+  /**
+   * A restore point is overdue after two intervals and this time, which exceeds a failover and the
+   * usual skew of clocks.
+   */
+  private static final Duration MAX_POINT_DELAY = Duration.ofMinutes(1);
+
   private final EventLoop loop;
   private final SourceCluster source;
   private final AsyncArchive archive;
@@ -34,6 +40,8 @@ public final class Archiver {
   private CompletableFuture<?> deletion = Steps.completeNow();
   private long nextSurveyNanos = Long.MIN_VALUE;
   private long progressNanos;
+  private long pointMillis;
+  private Duration maxPointAge = Duration.ZERO;
   private @Nullable Manifest lastPoint;
 
   /** The result of one round. {@code missingEntryCount} omits the key stores. */
@@ -75,6 +83,7 @@ public final class Archiver {
    * repeat.
    */
   public CompletableFuture<Void> runContinuously(Duration interval, @Nullable Duration retention) {
+    maxPointAge = interval.multipliedBy(2).plus(MAX_POINT_DELAY);
     return Steps.repeatWhile(
         () -> true,
         () -> {
@@ -102,7 +111,15 @@ public final class Archiver {
             progress -> {
               progressNanos = loop.getMonotonicNanos();
               lastPoint = progress.manifest().isRestorable() ? progress.manifest() : null;
+              pointMillis = Math.max(pointMillis, progress.manifest().totals().pointMillis());
               listener.onProgress(progress);
+            })
+        // Also after a failure, since a controller that has restarted knows no restore point.
+        .whenComplete(
+            (unused, failure) -> {
+              if (pointMillis > 0) {
+                source.reportPoint(pointMillis, maxPointAge);
+              }
             });
   }
 

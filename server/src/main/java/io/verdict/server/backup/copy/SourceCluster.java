@@ -7,6 +7,7 @@ import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BackupMessage;
 import io.verdict.protocol.message.BackupMessage.Cut;
+import io.verdict.protocol.message.BackupMessage.ReportPoint;
 import io.verdict.protocol.message.BackupMessage.Response;
 import io.verdict.protocol.message.BackupMessage.TakeCut;
 import io.verdict.protocol.message.Message;
@@ -17,11 +18,13 @@ import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.ConnectionHandler.CloseReason;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.BackupTiming;
 import io.verdict.server.backup.archive.Origin;
 import io.verdict.server.backup.call.BackupCalls;
 import io.verdict.server.backup.call.BackupException;
 import io.verdict.server.backup.call.Steps;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -84,6 +87,20 @@ public final class SourceCluster implements AutoCloseable {
                                   cluster.getLastConnectionError(), "none has answered")))
                   : sendRequest(leaderId, GroupIds.METADATA, TakeCut::new, Cut.class);
             });
+  }
+
+  /** Tells the connected controllers. The next report repeats a lost one. */
+  void reportPoint(long wallClockMillis, Duration maxAge) {
+    ClusterDescription description = cluster.getDescription();
+    for (var controller :
+        description == null
+            ? List.<ClusterDescription.Controller>of()
+            : description.controllers()) {
+      Connection connection = cluster.getConnection(controller.nodeId(), GroupIds.METADATA);
+      if (connection != null && connection.supportsVersion(Versions.V4)) {
+        connection.send(new ReportPoint(-1, wallClockMillis, maxAge.toMillis()));
+      }
+    }
   }
 
   /** Reports the index of the event loop that owns each group on {@code nodeId}. */

@@ -1,0 +1,259 @@
+package io.verdict.cli;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.RateLimiter;
+import io.verdict.client.ClusterLoss;
+import io.verdict.client.internal.ClientConfig;
+import io.verdict.runtime.FileDisk;
+import io.verdict.server.backup.archive.Archive;
+import io.verdict.server.backup.archive.ArchiveException;
+import io.verdict.server.backup.archive.Catalog;
+import io.verdict.server.backup.archive.ChainReader;
+import io.verdict.server.backup.archive.Manifest;
+import io.verdict.server.backup.archive.ObjectStore;
+import io.verdict.server.backup.call.Steps;
+import io.verdict.server.backup.copy.Archiver;
+import io.verdict.server.backup.restore.NodeRestorer;
+import io.verdict.server.backup.restore.RestoredCluster;
+import io.verdict.server.coordinator.store.RocksDbLibrary;
+import io.verdict.server.coordinator.store.RocksDbStoreFactory;
+import io.verdict.server.identity.DataDirectory;
+import io.verdict.server.recovery.backup.ClusterBackup;
+import io.verdict.server.wal.StorageConfig;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The subcommands of {@code verdict backup} for a backup in {@code store}. */
+record OnlineBackup(ObjectStore store, OutputOptions output) {
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(10);
+
+  /** {@code storedBytes} is the size of the point's chain up to it. */
+  record PointReport(String point, String time, long storedBytes) {
+    PointReport(Manifest point) {
+      this(point.id().toString(), Catalog.getTime(point).toString(), point.totals().sizeBytes());
+    }
+
+    String formatText() {
+      return "%s from %s (%s)".formatted(point, time, formatBytes(storedBytes));
+    }
+  }
+
+  record ChainReport(long pointCount, PointReport first, PointReport last) {}
+
+  record VerificationReport(
+      @JsonUnwrapped PointReport point,
+      String clusterId,
+      List<Integer> controllerIds,
+      List<Integer> brokerIds) {}
+
+  record RestoreReport(
+      int nodeId,
+      String directory,
+      @JsonUnwrapped PointReport point,
+      List<Integer> controllerIds,
+      List<Integer> brokerIds,
+      List<String> consequences) {}
+
+  void createPoint(ClientConfig config) throws IOException {
+    try (BackupRuntime runtime = new BackupRuntime(store)) {
+      ProgressPrinter progress = new ProgressPrinter(/* printsPoints= */ false);
+      PointReport report =
+          new PointReport(
+              runtime.runTask(
+                  () -> runtime.createArchiver(config, progress).createPoint(STALL_TIMEOUT)));
+      output.printReport(
+          report, () -> "Created the restore point %s.".formatted(report.formatText()));
+    }
+  }
+
+  void runArchiver(ClientConfig config, Duration interval, @Nullable Duration retention)
+      throws IOException {
+    try (BackupRuntime runtime = new BackupRuntime(store)) {
+      ProgressPrinter progress = new ProgressPrinter(/* printsPoints= */ true);
+      runtime.runTask(
+          () -> runtime.createArchiver(config, progress).runContinuously(interval, retention));
+    }
+  }
+
+  void listChains() throws IOException {
+    List<Catalog.ChainPoints> chains = new Catalog(new Archive(store)).listChains();
+    if (chains.isEmpty()) {
+      throw new ArchiveException("The backup has no restore point");
+    }
+
+    for (Catalog.ChainPoints chain : chains) {
+      ChainReport report =
+          new ChainReport(
+              chain.last().totals().pointCount(),
+              new PointReport(chain.first()),
+              new PointReport(chain.last()));
+      output.printReport(
+          report,
+          () ->
+              "Chain %d has %d restore points.\n  First: %s\n  Last:  %s"
+                  .formatted(
+                      chain.last().id().chain(),
+                      report.pointCount(),
+                      report.first().formatText(),
+                      report.last().formatText()));
+    }
+  }
+
+  void showPoint(Manifest point) {
+    PointReport report = new PointReport(point);
+    output.printReport(report, report::formatText);
+  }
+
+  void verifyPoint(Manifest point) throws IOException {
+    try (BackupRuntime runtime = new BackupRuntime(store)) {
+      LongConsumer progress = createReadProgress(point);
+      ChainReader reader = new ChainReader(runtime.archive, point, groupId -> true);
+      runtime.runTask(
+          () ->
+              reader.readPieces(
+                  piece -> {
+                    progress.accept(reader.getReadBytes());
+                    return Steps.completeNow();
+                  }));
+      RestoredCluster cluster =
+          runtime.runTask(() -> RestoredCluster.readCluster(runtime.archive, point));
+      var report =
+          new VerificationReport(
+              new PointReport(point),
+              point.origin().clusterId().toString(),
+              point.controllerIds(),
+              cluster.listBrokerIds());
+      output.printReport(
+          report,
+          () ->
+              "The restore point %s is intact. It has the controllers %s and the brokers %s."
+                  .formatted(
+                      report.point().formatText(), report.controllerIds(), report.brokerIds()));
+    }
+  }
+
+  void restoreNode(Manifest point, int nodeId, Path dataDirectory) throws IOException {
+    RestoredCluster cluster;
+    try (FileDisk disk = ClusterBackup.openEmptyDirectory(dataDirectory)) {
+      List<String> initialNames = disk.listDirectory("");
+      try {
+        cluster = writeDirectory(point, nodeId, disk);
+      } catch (IOException | RuntimeException failure) {
+        for (String name :
+            Sets.difference(Set.copyOf(disk.listDirectory("")), Set.copyOf(initialNames))) {
+          disk.delete(name);
+        }
+        throw failure;
+      }
+    }
+
+    var report =
+        new RestoreReport(
+            nodeId,
+            dataDirectory.toString(),
+            new PointReport(point),
+            point.controllerIds(),
+            cluster.listBrokerIds(),
+            List.of(ClusterLoss.ACKNOWLEDGEMENT_NOTICE));
+    output.printReport(
+        report,
+        () ->
+            "Restored node %d as of %s. Restore all of the controllers %s and the brokers %s with --point %s before you start any.\n%s"
+                .formatted(
+                    nodeId,
+                    report.point().time(),
+                    report.controllerIds(),
+                    report.brokerIds(),
+                    point.id(),
+                    ClusterLoss.ACKNOWLEDGEMENT_NOTICE));
+  }
+
+  private RestoredCluster writeDirectory(Manifest point, int nodeId, FileDisk disk)
+      throws IOException {
+    RocksDbLibrary.loadLibrary(disk.getRoot());
+    try (RocksDbStoreFactory keyStores =
+            new RocksDbStoreFactory(
+                disk.getRoot().resolve(DataDirectory.STATE_DIRECTORY),
+                RocksDbStoreFactory.DEFAULT_MEMORY_BYTES);
+        BackupRuntime runtime = new BackupRuntime(store)) {
+      RestoredCluster cluster =
+          runtime.runTask(() -> RestoredCluster.readCluster(runtime.archive, point));
+      var target =
+          new NodeRestorer.Target(
+              nodeId, disk, keyStores, StorageConfig.DEFAULT, runtime.loop, runtime.workers);
+      runtime.runTask(
+          () ->
+              NodeRestorer.restoreNode(
+                  runtime.archive, cluster, target, createReadProgress(point)));
+      return cluster;
+    }
+  }
+
+  private LongConsumer createReadProgress(Manifest point) {
+    RateLimiter reports = RateLimiter.create(1.0 / REPORT_INTERVAL.toSeconds());
+    reports.acquire();
+    return readBytes -> {
+      if (reports.tryAcquire()) {
+        printProgress(
+            "Read %s of at most %s."
+                .formatted(formatBytes(readBytes), formatBytes(point.totals().sizeBytes())));
+      }
+    };
+  }
+
+  private void printProgress(String text) {
+    PrintWriter error = output.command.commandLine().getErr();
+    error.println(text);
+    error.flush();
+  }
+
+  private static String formatBytes(long sizeBytes) {
+    return String.format(Locale.ROOT, "%,.1f MB", sizeBytes / 1e6);
+  }
+
+  /** Prints at most one line of each kind in each {@link #REPORT_INTERVAL}. */
+  private final class ProgressPrinter implements Archiver.Listener {
+    private final boolean printsPoints;
+    private final RateLimiter points = RateLimiter.create(1.0 / REPORT_INTERVAL.toSeconds());
+    private final RateLimiter copies = RateLimiter.create(points.getRate());
+    private final RateLimiter failures = RateLimiter.create(points.getRate());
+
+    ProgressPrinter(boolean printsPoints) {
+      this.printsPoints = printsPoints;
+    }
+
+    @Override
+    public void onProgress(Archiver.Progress progress) {
+      Manifest manifest = progress.manifest();
+      if (manifest.isRestorable() && printsPoints && points.tryAcquire()) {
+        PointReport report = new PointReport(manifest);
+        output.printReport(
+            report, () -> "The newest restore point is %s.".formatted(report.formatText()));
+      } else if (!manifest.isRestorable() && copies.tryAcquire()) {
+        printProgress(
+            "Chain %d has %s. It lacks %d log entries, and the keys of %d shards."
+                .formatted(
+                    manifest.id().chain(),
+                    formatBytes(manifest.totals().sizeBytes()),
+                    progress.missingEntryCount(),
+                    manifest.groups().stream().filter(copy -> copy.scan() != null).count()));
+      }
+    }
+
+    @Override
+    public void onFailure(String detail) {
+      if (failures.tryAcquire()) {
+        printProgress("Retrying: " + detail);
+      }
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package io.verdict.cli;
+
+import com.google.common.base.CharMatcher;
+import io.verdict.server.backup.archive.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.S3Error;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/**
+ * Keeps objects in an S3 bucket, under names that start with {@code prefix}. The store must support
+ * conditional writes.
+ */
+record S3Store(S3Client client, String bucket, String prefix) implements ObjectStore {
+  /** Takes the credentials, and any null argument, from the AWS SDK's usual sources. */
+  static S3Store openStore(URI url, @Nullable URI endpoint, @Nullable String region)
+      throws IOException {
+    String path = CharMatcher.is('/').trimFrom(url.getPath());
+    return new S3Store(
+        callStore(createBuilder(endpoint, region)::build),
+        url.getAuthority(),
+        path.isEmpty() ? "" : path + "/");
+  }
+
+  static S3ClientBuilder createBuilder(@Nullable URI endpoint, @Nullable String region) {
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .httpClientBuilder(UrlConnectionHttpClient.builder())
+            // Every object has its own checksum, and some stores reject the SDK's.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
+    if (endpoint != null) {
+      builder.endpointOverride(endpoint).forcePathStyle(true);
+    }
+    if (region != null) {
+      builder.region(Region.of(region));
+    }
+    return builder;
+  }
+
+  @Override
+  public void putIfAbsent(String name, byte[] contents) throws IOException {
+    callStore(
+        () -> {
+          try {
+            client.putObject(
+                request -> request.bucket(bucket).key(prefix + name).ifNoneMatch("*"),
+                RequestBody.fromBytes(contents));
+          } catch (S3Exception failure) {
+            if (failure.statusCode() != HttpURLConnection.HTTP_PRECON_FAILED) {
+              throw failure;
+            }
+          }
+          return name;
+        });
+  }
+
+  @Override
+  public byte @Nullable [] getObject(String name) throws IOException {
+    return callStore(
+            () -> {
+              try {
+                return Optional.of(
+                    client
+                        .getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name))
+                        .asByteArrayUnsafe());
+              } catch (NoSuchKeyException absent) {
+                return Optional.<byte[]>empty();
+              }
+            })
+        .orElse(null);
+  }
+
+  @Override
+  public List<String> listDirectory(String directory) throws IOException {
+    String start = prefix + directory + "/";
+    return callStore(
+        () ->
+            client
+                .listObjectsV2Paginator(
+                    request -> request.bucket(bucket).prefix(start).delimiter("/"))
+                .stream()
+                .flatMap(
+                    page ->
+                        Stream.concat(
+                            page.contents().stream().map(S3Object::key),
+                            page.commonPrefixes().stream().map(CommonPrefix::prefix)))
+                .map(key -> CharMatcher.is('/').trimTrailingFrom(key.substring(start.length())))
+                .sorted()
+                .toList());
+  }
+
+  @Override
+  public void deleteDirectory(String directory) throws IOException {
+    List<S3Error> errors =
+        callStore(
+            () ->
+                client
+                    .listObjectsV2Paginator(
+                        request -> request.bucket(bucket).prefix(prefix + directory + "/"))
+                    .stream()
+                    .filter(page -> !page.contents().isEmpty())
+                    .map(
+                        page ->
+                            page.contents().stream()
+                                .map(object -> ObjectIdentifier.builder().key(object.key()).build())
+                                .toList())
+                    .flatMap(
+                        objects ->
+                            client
+                                .deleteObjects(
+                                    request ->
+                                        request
+                                            .bucket(bucket)
+                                            .delete(deletion -> deletion.objects(objects)))
+                                .errors()
+                                .stream())
+                    .limit(1)
+                    .toList());
+    if (!errors.isEmpty()) {
+      throw new IOException(
+          "Cannot delete %s: %s".formatted(errors.get(0).key(), errors.get(0).message()));
+    }
+  }
+
+  private static <T> T callStore(Supplier<T> call) throws IOException {
+    try {
+      return call.get();
+    } catch (SdkException | UncheckedIOException failure) {
+      throw new IOException(failure.getMessage(), failure);
+    }
+  }
+}
