@@ -16,6 +16,7 @@ import io.verdict.server.backup.call.Steps;
 import io.verdict.server.controller.BackupMetadata;
 import io.verdict.server.coordinator.BackupShard;
 import io.verdict.server.partition.log.BackupPartition;
+import io.verdict.server.raft.GroupLog;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.raft.StateMachine;
 import io.verdict.server.wal.NodeStorage;
@@ -162,19 +163,25 @@ public final class NodeRestorer {
                     importers.entrySet(),
                     1,
                     group -> completeGroup(group.getKey(), group.getValue())))
-        .thenCompose(
-            unused -> {
-              CompletableFuture<Void> synced = new CompletableFuture<>();
-              long lastSyncNumber = store.requestSync();
-              store.setSyncListener(
-                  syncNumber -> {
-                    if (syncNumber >= lastSyncNumber) {
-                      synced.complete(null);
-                    }
-                  });
-              return waitWhile(
-                  () -> !synced.isDone() || storage.getMetrics().uncheckpointedBytes() > 0);
-            });
+        .thenCompose(unused -> checkpointLogs());
+  }
+
+  private CompletableFuture<Void> checkpointLogs() {
+    CompletableFuture<Void> synced = new CompletableFuture<>();
+    long lastSyncNumber = store.requestSync();
+    store.setSyncListener(
+        syncNumber -> {
+          if (syncNumber >= lastSyncNumber) {
+            synced.complete(null);
+          }
+        });
+    return waitWhile(
+        () -> {
+          // A checkpoint that was running has the last entries, but leaves their WAL. Only a change
+          // starts another.
+          store.getLogs().stream().limit(1).forEach(GroupLog::invalidateSnapshot);
+          return !synced.isDone() || storage.getMetrics().uncheckpointedBytes() > 0;
+        });
   }
 
   private CompletableFuture<Void> completeGroup(int groupId, GroupImporter importer) {

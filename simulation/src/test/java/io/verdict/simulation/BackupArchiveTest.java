@@ -1,0 +1,291 @@
+package io.verdict.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import io.verdict.client.Committed;
+import io.verdict.client.ToolRequests;
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.HealthMessage;
+import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.protocol.security.Acl;
+import io.verdict.protocol.security.Operation;
+import io.verdict.protocol.security.ResourceType;
+import io.verdict.protocol.transaction.KeyState;
+import io.verdict.protocol.transaction.TransactionHandle;
+import io.verdict.server.backup.archive.Catalog;
+import io.verdict.server.backup.archive.GroupCopy;
+import io.verdict.server.backup.archive.Manifest;
+import io.verdict.server.backup.archive.Manifest.DataObject;
+import io.verdict.server.backup.archive.Piece;
+import io.verdict.server.backup.archive.PointId;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * An online backup through failures of its archiver and its store, and the restore of its points.
+ */
+class BackupArchiveTest extends BackupFixture {
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+  @Test
+  void copiesOnlyNewEntriesAndRestoresEachPoint() throws IOException {
+    List<Acl> acls =
+        List.of(new Acl("User:reader", Operation.READ, ResourceType.TOPIC, TOPIC, false, false));
+    scenario.performOperation(new AdminOperation.CreateAcls(acls));
+    TransactionHandle first = commitKey(TOPIC, "first");
+    Manifest firstPoint = archiver.createPoint();
+    TransactionHandle second = commitKey(TOPIC, "second");
+    Manifest secondPoint = archiver.createPoint();
+
+    for (DataObject object : secondPoint.objects()) {
+      assertThat(catalog.archive().readPieces(secondPoint.id(), object))
+          .allMatch(Piece.Entries.class::isInstance);
+    }
+    assertThat(catalog.findPoint(Catalog.getTime(secondPoint).minusMillis(1)).id())
+        .isEqualTo(firstPoint.id());
+    assertThat(catalog.findPoint(Catalog.getTime(secondPoint)).id()).isEqualTo(secondPoint.id());
+    assertThatThrownBy(() -> catalog.readPoint(new PointId(1, 1)))
+        .hasMessageContaining("not a restore point");
+    assertThat(readRecords(startCopy(secondPoint), TOPIC).values())
+        .containsExactly("first", "second");
+    Scenario restored = startCopy(firstPoint);
+    assertThat(readRecords(restored, TOPIC).values()).containsExactly("first");
+    assertThat(new OutcomeClients(restored).resolveHandle(first)).isInstanceOf(Committed.class);
+    assertLost(restored, second);
+    assertThat(
+            restored
+                .cluster
+                .findLeader(GroupIds.METADATA)
+                .getLoops()
+                .get(0)
+                .context()
+                .cluster()
+                .getMetadata()
+                .getAccess()
+                .getAcls())
+        .containsExactlyElementsOf(acls);
+  }
+
+  @Test
+  void stalledStoreRetainsNoEntriesAndIsReportedAsOverdue() {
+    scenario.performOperation(Topics.createOperation("short", 1));
+    scenario.performOperation(
+        new AdminOperation.ConfigureTopic(
+            "short", Map.of("retention.bytes", "1024", "segment.bytes", "1024"), List.of()));
+    commitKey("short", "first");
+    var unused = archiver.startRun(INTERVAL, null);
+    scenario.runFor(Duration.ofSeconds(5));
+    assertThat(getBackupAge().ageMillis()).isLessThan(2 * INTERVAL.toMillis());
+    store.failsBeforeWrite = name -> true;
+    scenario.runFor(INTERVAL);
+    Manifest earlier = getLastPoint();
+    archiver.getProcess().pause();
+
+    List<String> keys = IntStream.range(0, 600).mapToObj(index -> "key-" + index).toList();
+    keys.forEach(key -> commitKey("short", key));
+    scenario.runFor(Duration.ofSeconds(40));
+
+    assertThat(getBackupAge().isOverdue()).isTrue();
+    List<GroupCopy> overtaken =
+        earlier.groups().stream()
+            .filter(
+                copy ->
+                    GroupIds.isShard(copy.groupId())
+                        || copy.groupId() == getGroupId(scenario, "short"))
+            .toList();
+    assertThat(overtaken)
+        .allMatch(
+            copy ->
+                cluster
+                        .findLeader(copy.groupId())
+                        .findReplica(copy.groupId())
+                        .getLogReader()
+                        .getBaseIndex()
+                    > copy.endIndex());
+    store.failsBeforeWrite = name -> false;
+    archiver.getProcess().resume();
+    scenario.runFor(Duration.ofSeconds(15));
+    assertThat(getBackupAge().isOverdue()).isFalse();
+
+    Scenario restored = startCopy(getLastPoint());
+    assertThat(readRecords(restored, "short"))
+        .isNotEmpty()
+        .isEqualTo(readRecords(scenario, "short"));
+    OutcomeClients restoredClients = new OutcomeClients(restored);
+    assertThat(Iterables.concat(keys, List.of("first")))
+        .allMatch(
+            key ->
+                restoredClients.waitFor(restoredClients.admin.lookupKeyAsync(key)).state()
+                    == KeyState.COMMITTED);
+    assertThat(readRecords(startCopy(earlier), "short").values()).containsExactly("first");
+  }
+
+  @Test
+  void continuesAfterManifestsWhoseResponsesAreLost() throws IOException {
+    commitKey(TOPIC, "kept");
+    store.failsAfterWrite = name -> name.endsWith(".manifest");
+    var unused = archiver.startRun(INTERVAL, null);
+    scenario.runFor(Duration.ofSeconds(6));
+
+    assertThat(archiver.points).isEmpty();
+    assertThat(readRecords(startCopy(catalog.findPoint(Instant.MAX)), TOPIC).values())
+        .containsExactly("kept");
+  }
+
+  @Test
+  void twoArchiversWriteOneConsistentChain() {
+    SimulatedArchiver other = new SimulatedArchiver(scenario.context, cluster, store, "other");
+    List<CompletableFuture<Void>> runs =
+        List.of(
+            archiver.startRun(Duration.ofMillis(100), null),
+            other.startRun(Duration.ofMillis(100), null));
+    IntStream.range(0, 60).forEach(index -> commitKey(TOPIC, "key-" + index));
+    scenario.runFor(Duration.ofSeconds(2));
+
+    assertThat(runs).noneMatch(CompletableFuture::isDone);
+    assertThat(Iterables.concat(archiver.failures, other.failures))
+        .anyMatch(detail -> detail.contains("Another archiver"));
+    List<Manifest> points =
+        Stream.concat(archiver.points.stream(), other.points.stream())
+            .map(SimulatedArchiver.Point::manifest)
+            .sorted(Comparator.comparingLong(point -> point.id().number()))
+            .toList();
+    assertThat(points).extracting(Manifest::id).doesNotHaveDuplicates();
+    assertThat(readRecords(startCopy(points.get(points.size() - 1)), TOPIC)).hasSize(60);
+  }
+
+  @Test
+  void keepsRestorePointsForTheRetentionAndDeletesOlderChains() throws IOException {
+    Duration retention = Duration.ofSeconds(10);
+    commitKey(TOPIC, "first");
+    Manifest expired = archiver.createPoint();
+    var unused = archiver.startRun(INTERVAL, retention);
+    scenario.runFor(retention.plusSeconds(2));
+
+    for (int second = 0; second < 35; second++) {
+      commitKey(TOPIC, "key-" + second);
+      scenario.runFor(INTERVAL);
+      Instant time = clients.getNow().minus(retention);
+      assertThat(Catalog.getTime(catalog.findPoint(time))).isAfter(time.minusSeconds(3));
+      assertThat(store.listDirectory("chains")).hasSizeLessThanOrEqualTo(3);
+    }
+    scenario.runFor(Duration.ofSeconds(3));
+
+    assertThat(catalog.listChains().get(0).first().id().chain()).isGreaterThan(2);
+    assertThatThrownBy(
+            () -> RestoredBackup.restoreNode(scenario, store, expired, cluster.nodes.get(0)))
+        .hasMessageContaining("have expired");
+    assertThat(readRecords(startCopy(catalog.findPoint(Instant.MAX)), TOPIC)).hasSize(36);
+  }
+
+  @Test
+  void verificationFindsEveryChangedObject() {
+    commitKey(TOPIC, "kept");
+    Manifest point = archiver.createPoint();
+    List<String> names =
+        store.objects.keySet().stream().filter(name -> name.endsWith(".data")).toList();
+
+    for (String name : names) {
+      byte[] contents =
+          store.objects.put(
+              name, store.objects.get(names.get((names.indexOf(name) + 1) % names.size())));
+      assertThatThrownBy(() -> RestoredBackup.verifyPoint(scenario, store, point))
+          .hasMessageContainingAll("damaged", name);
+      store.objects.put(name, contents);
+    }
+    RestoredBackup.verifyPoint(scenario, store, point);
+  }
+
+  @Test
+  void refusesTheArchiveOfAnotherCluster() {
+    archiver.createPoint();
+    Scenario other = new Scenario(ClusterPlan.createDefault(1, 3, 1));
+    // Both simulations have one seed, so only the time of the founding makes their cluster ids
+    // differ.
+    other.cluster.nodes.forEach(SimulatedNode::killProcess);
+    other.runFor(Duration.ofSeconds(5));
+    other.cluster.startNodes();
+    other.waitUntilReplicated();
+
+    assertThatThrownBy(
+            () ->
+                new SimulatedArchiver(other.context, other.cluster, store, "archiver")
+                    .createPoint())
+        .hasMessageContaining("another cluster");
+  }
+
+  @Test
+  void runningClientsSurviveTwoRestoresOfOnePoint() {
+    TransactionHandle kept = commitKey(TOPIC, "kept");
+    Manifest point = archiver.createPoint();
+    List<TransactionHandle> lostHandles = new ArrayList<>(List.of(commitKey(TOPIC, "lost")));
+    long lastOffset = 1;
+
+    for (String key : List.of("after-first", "after-second")) {
+      RestoredBackup.replaceCluster(scenario, store, point);
+      clients.assertError(clients.admin.resolveKeyAsync("lost"), ErrorCode.OUTCOME_LOST);
+      clients.acknowledgeLoss(clients.getLoss());
+      TransactionHandle later = commitKey(TOPIC, key);
+
+      assertThat(clients.resolveHandle(kept)).isInstanceOf(Committed.class);
+      lostHandles.forEach(
+          handle ->
+              clients.assertError(
+                  clients.admin.resolveOutcomeAsync(handle), ErrorCode.OUTCOME_LOST));
+      Map<Long, String> records = readRecords(scenario, TOPIC);
+      assertThat(records.values()).containsExactly("kept", key);
+      assertThat(Collections.max(records.keySet())).isGreaterThan(lastOffset);
+      lastOffset = Collections.max(records.keySet());
+      lostHandles.add(later);
+    }
+    assertThatThrownBy(archiver::createPoint).hasMessageContaining("restored or recovered");
+  }
+
+  /** One controller keeps its original disk, and one broker has an earlier restore point. */
+  @Test
+  void nodesOfOtherHistoriesDoNotServe() {
+    commitKey(TOPIC, "first");
+    Manifest earlier = archiver.createPoint();
+    commitKey(TOPIC, "second");
+    Manifest point = archiver.createPoint();
+    commitKey(TOPIC, "lost");
+    List<SimulatedNode> outsiders = List.of(cluster.controllers.get(0), cluster.brokers.get(0));
+    cluster.nodes.forEach(SimulatedNode::killProcess);
+    cluster.nodes.stream()
+        .skip(1)
+        .forEach(
+            node ->
+                RestoredBackup.restoreNode(
+                    scenario, store, outsiders.contains(node) ? earlier : point, node));
+    scenario.simulation.monitor.resetHistory();
+    cluster.startNodes();
+    scenario.runFor(Duration.ofSeconds(15));
+
+    assertThat(outsiders).noneMatch(SimulatedNode::isServing);
+    outsiders.forEach(SimulatedNode::eraseDisk);
+    cluster.startNodes();
+    scenario.waitUntilReplicated();
+    assertThat(readRecords(scenario, TOPIC).values()).containsExactly("first", "second");
+  }
+
+  private Manifest getLastPoint() {
+    return archiver.points.get(archiver.points.size() - 1).manifest();
+  }
+
+  private HealthMessage.BackupAge getBackupAge() {
+    return clients.waitFor(new ToolRequests(clients.admin).getNodeHealth(0)).backupAge();
+  }
+}

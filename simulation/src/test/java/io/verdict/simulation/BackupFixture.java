@@ -1,0 +1,113 @@
+package io.verdict.simulation;
+
+import io.verdict.client.Committed;
+import io.verdict.client.VerdictProducer;
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.transaction.TransactionHandle;
+import io.verdict.server.backup.archive.Archive;
+import io.verdict.server.backup.archive.Catalog;
+import io.verdict.server.backup.archive.Manifest;
+import io.verdict.server.controller.ControllerConfig;
+import io.verdict.server.coordinator.CoordinatorConfig;
+import io.verdict.server.node.ComponentConfigs;
+import io.verdict.server.partition.BrokerConfig;
+import io.verdict.server.partition.Partition;
+import io.verdict.server.raft.RaftConfig;
+import io.verdict.server.wal.StorageConfig;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.BeforeEach;
+
+/** A simulated cluster with the topic of {@link OutcomeClients}, an archiver and a store. */
+abstract class BackupFixture {
+  static final String TOPIC = "outcomes";
+
+  final MemoryArchiveStore store = new MemoryArchiveStore();
+  final Catalog catalog = new Catalog(new Archive(store));
+  Scenario scenario;
+  SimulatedCluster cluster;
+  OutcomeClients clients;
+  VerdictProducer<String, String> producer;
+  SimulatedArchiver archiver;
+
+  /** Segments are small, and retention and compaction run often. */
+  @BeforeEach
+  void startCluster() {
+    CoordinatorConfig coordinator = CoordinatorConfig.DEFAULT;
+    BrokerConfig broker = BrokerConfig.DEFAULT;
+    ComponentConfigs components =
+        new ComponentConfigs(
+            StorageConfig.TINY,
+            RaftConfig.DEFAULT,
+            ControllerConfig.DEFAULT,
+            new CoordinatorConfig(
+                coordinator.keyRetention(),
+                coordinator.resolveWindow(),
+                coordinator.producerIdleTimeout(),
+                coordinator.maxOpenProducers(),
+                coordinator.maxPendingRequests(),
+                /* logRetentionBytes= */ 2_048),
+            new BrokerConfig(
+                broker.deferralDelayPercent(),
+                broker.blockingTimeout(),
+                broker.producerRecheckInterval(),
+                broker.idempotentProducerExpiration(),
+                /* retentionCheckInterval= */ Duration.ofMillis(100),
+                broker.chunkBytes(),
+                broker.maxProducers(),
+                broker.maxOpenTransactions(),
+                broker.minRelayBrokerCount()));
+    scenario = Scenario.startCluster(new ClusterPlan(3, 3, 0, 3, 1, components));
+    cluster = scenario.cluster;
+    clients = new OutcomeClients(scenario);
+    clients.createTopic();
+    producer = clients.openProducer(null);
+    archiver = new SimulatedArchiver(scenario.context, cluster, store, "archiver");
+  }
+
+  /** Commits a record whose key and value are {@code key}. */
+  TransactionHandle commitKey(String topic, String key) {
+    return ((Committed)
+            clients.waitFor(
+                producer.commitRecordsAsync(key, List.of(new ProducerRecord<>(topic, key, key)))))
+        .handle();
+  }
+
+  Scenario startCopy(Manifest point) {
+    return RestoredBackup.startCopy(scenario.context, cluster.plan, store, point);
+  }
+
+  static int getGroupId(Scenario source, String topic) {
+    return source.cluster.getMetadata().getTopic(topic).groupIds()[0];
+  }
+
+  static Partition getLeader(Scenario source, String topic) {
+    int groupId = getGroupId(source, topic);
+    return source.cluster.findLeader(groupId).findPartition(groupId);
+  }
+
+  /** Returns the values by offset, once every transaction has its outcome. */
+  static Map<Long, String> readRecords(Scenario source, String topic) {
+    Map<Long, String> values = new TreeMap<>();
+    SimulatedReader reader =
+        new SimulatedReader(
+            source.context,
+            source.cluster,
+            List.of(topic),
+            /* readsFollowers= */ false,
+            (topicIndex, partitionIndex, record) ->
+                values.put(record.offset(), Utils.utf8(record.value())));
+    source.waitUntil(Duration.ofSeconds(30), reader::hasReachedEnd);
+    return new TreeMap<>(values);
+  }
+
+  static void assertLost(Scenario restored, TransactionHandle handle) {
+    OutcomeClients restoredClients = new OutcomeClients(restored);
+    restoredClients.assertError(
+        restoredClients.admin.resolveOutcomeAsync(handle), ErrorCode.OUTCOME_LOST);
+  }
+}
