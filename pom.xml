@@ -23,6 +23,7 @@
     <module>runtime</module>
     <module>testkit</module>
     <module>client</module>
+    <module>libraries/jdbc</module>
     <module>server</module>
     <module>bench</module>
     <module>simulation</module>
@@ -35,6 +36,7 @@
     <maven.compiler.release>17</maven.compiler.release>
     <internal.module>true</internal.module>
     <kafka.version>4.4.0</kafka.version>
+    <postgresql.version>42.7.15</postgresql.version>
     <micrometer.version>1.15.12</micrometer.version>
     <!-- The last version that runs on JDK 17. -->
     <formatter.version>1.28.0</formatter.version>
