@@ -12,13 +12,23 @@
     <relativePath>../..</relativePath>
   </parent>
   <artifactId>verdict-checkout-example</artifactId>
-  <description>Checkout instances, and a consumer that charges a payment service.</description>
+  <description>Checkout instances with a database, and a consumer that charges a payment service.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.verdict</groupId>
       <artifactId>verdict-client</artifactId>
       <version>0.4.0</version>
+    </dependency>
+    <dependency>
+      <groupId>io.verdict</groupId>
+      <artifactId>verdict-jdbc</artifactId>
+      <version>0.4.0</version>
+    </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+      <version>${postgresql.version}</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

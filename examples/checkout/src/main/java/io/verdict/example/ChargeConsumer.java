@@ -1,30 +1,30 @@
 package io.verdict.example;
 
 import io.verdict.client.Committed;
-import io.verdict.client.Outcome;
 import io.verdict.client.OutcomeProducer;
 import io.verdict.client.VerdictProducer;
+import io.verdict.client.consumer.AsyncRecordHandler;
 import io.verdict.client.consumer.AtMostOnceConsumer;
+import io.verdict.client.consumer.CallNotSentException;
 import io.verdict.client.consumer.ReconciliationCause;
-import io.verdict.client.consumer.RecordHandler;
-import java.io.IOException;
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
- * Charges each order at most once, and lists the orders whose charge is in doubt. Any failure ends
- * the process; its successor continues from the committed offsets.
+ * Charges each order at most once, and lists the orders whose charge is in doubt. Any other failure
+ * ends the process; its successor continues from the stored completions.
  */
 public record ChargeConsumer(OutcomeProducer<String, String> producer, int paymentPort)
-    implements RecordHandler<String, String> {
-  private static final int THREAD_COUNT = 100;
+    implements AsyncRecordHandler<String, String> {
+  private static final int MAX_IN_FLIGHT_COUNT = 100;
 
   /** Arguments: bootstrap servers, the payment service's port, a name for this instance. */
   public static void main(String[] arguments) {
@@ -34,9 +34,7 @@ public record ChargeConsumer(OutcomeProducer<String, String> producer, int payme
             Map.entry("group.id", "charges"),
             Map.entry("group.instance.id", arguments[2]),
             Map.entry("key.deserializer", StringDeserializer.class),
-            Map.entry("value.deserializer", StringDeserializer.class),
-            Map.entry("max.poll.records", THREAD_COUNT));
-    ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT);
+            Map.entry("value.deserializer", StringDeserializer.class));
     try (VerdictProducer<String, String> producer =
             VerdictProducer.open(
                 Map.of("bootstrap.servers", arguments[0]),
@@ -47,12 +45,10 @@ public record ChargeConsumer(OutcomeProducer<String, String> producer, int payme
                 properties,
                 List.of("orders"),
                 new ChargeConsumer(producer, Integer.parseInt(arguments[1])),
-                threads)) {
+                MAX_IN_FLIGHT_COUNT)) {
       while (true) {
         consumer.processRecords(Duration.ofSeconds(1));
       }
-    } finally {
-      threads.shutdown();
     }
   }
 
@@ -62,22 +58,33 @@ public record ChargeConsumer(OutcomeProducer<String, String> producer, int payme
   }
 
   @Override
-  public void processRecord(ConsumerRecord<String, String> order) throws IOException {
-    int status = Http.postOrder(paymentPort, order.key());
-    if (status != Http.OK) {
-      throw new IOException("The payment service answered with status " + status);
-    }
+  public CompletionStage<?> processRecord(ConsumerRecord<String, String> order) {
+    return Http.postOrder(paymentPort, order.key())
+        .handle(
+            (status, failure) -> {
+              if (failure != null && failure.getCause() instanceof ConnectException refusal) {
+                throw new CallNotSentException("The payment service is down", refusal);
+              } else if (failure != null) {
+                throw new CompletionException(failure); // The service may have charged the order.
+              } else if (status != Http.OK) {
+                throw new IllegalStateException("The payment service answered with " + status);
+              }
+              return status;
+            });
   }
 
   @Override
-  public void reconcileRecord(ConsumerRecord<String, String> order, ReconciliationCause cause)
-      throws IOException {
-    Outcome outcome =
-        producer.commitRecords(
+  public CompletionStage<?> reconcileRecord(
+      ConsumerRecord<String, String> order, ReconciliationCause cause) {
+    return producer
+        .commitRecordsAsync(
             "reconcile:" + order.key(),
-            List.of(new ProducerRecord<>("reconciliation", order.key(), cause.reason().name())));
-    if (!(outcome instanceof Committed)) {
-      throw new IOException("Order " + order.key() + " may not be listed yet: " + outcome);
-    }
+            List.of(new ProducerRecord<>("reconciliation", order.key(), cause.reason().name())))
+        .thenAccept(
+            outcome -> {
+              if (!(outcome instanceof Committed)) {
+                throw new IllegalStateException(order.key() + " may not be listed yet: " + outcome);
+              }
+            });
   }
 }

@@ -1,10 +1,10 @@
 package io.verdict.example;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -74,8 +74,8 @@ public final class Customers {
 
   private static boolean isConfirmed(int port, String orderId) {
     try {
-      return Http.postOrder(port, orderId) == Http.OK;
-    } catch (IOException instanceFailed) {
+      return Http.postOrder(port, orderId).join() == Http.OK;
+    } catch (CompletionException instanceFailed) {
       return false;
     }
   }

@@ -4,10 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 
 /** The example's HTTP: a request is an order id, and a response is a status code. */
@@ -18,12 +22,11 @@ final class Http {
 
   private static final int BAD_REQUEST = 400;
   private static final int MAX_CONNECTIONS = 1_000;
-  private static final int TIMEOUT_MILLIS = 15_000;
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+  private static final HttpClient CLIENT =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   static {
-    // By default the JDK silently repeats a failed POST, which could charge twice.
-    System.setProperty("sun.net.http.retryPost", "false");
-    System.setProperty("http.maxConnections", String.valueOf(MAX_CONNECTIONS));
     System.setProperty("sun.net.httpserver.maxIdleConnections", String.valueOf(MAX_CONNECTIONS));
     System.setProperty("sun.net.httpserver.nodelay", "true");
   }
@@ -51,13 +54,18 @@ final class Http {
     server.start();
   }
 
-  /** Returns the status code. After an exception the server may or may not have acted. */
-  static int postOrder(int port, String orderId) throws IOException {
-    HttpURLConnection connection =
-        (HttpURLConnection) URI.create("http://127.0.0.1:" + port).toURL().openConnection();
-    connection.setReadTimeout(TIMEOUT_MILLIS);
-    connection.setDoOutput(true);
-    connection.getOutputStream().write(orderId.getBytes(UTF_8));
-    return connection.getResponseCode();
+  /**
+   * Returns the status code. After any failure but a {@link java.net.ConnectException}, the server
+   * may have acted. This client never repeats a POST, unlike {@code HttpURLConnection}.
+   */
+  static CompletableFuture<Integer> postOrder(int port, String orderId) {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port))
+            .timeout(TIMEOUT)
+            .POST(HttpRequest.BodyPublishers.ofString(orderId))
+            .build();
+    return CLIENT
+        .sendAsync(request, HttpResponse.BodyHandlers.discarding())
+        .thenApply(HttpResponse::statusCode);
   }
 }
