@@ -26,6 +26,7 @@ import io.verdict.runtime.Worker;
 import io.verdict.server.partition.compaction.CompactionQueue;
 import io.verdict.server.partition.deferral.DeferralScheduler;
 import io.verdict.server.partition.log.ReplicaSetBudgets;
+import io.verdict.server.partition.log.TailBuffer;
 import io.verdict.server.partition.read.MarkerReader;
 import io.verdict.server.partition.read.SearchQueue;
 import io.verdict.server.partition.transaction.DeletionAborts;
@@ -38,6 +39,7 @@ import io.verdict.server.partition.write.SequenceClock;
 import io.verdict.server.partition.write.WriteHandler;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.ReplicaHost;
+import io.verdict.server.runtime.LoopBudget;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MemoryBudget;
 import io.verdict.server.runtime.MemoryUse;
@@ -64,7 +66,8 @@ public final class Broker {
   /** Each update of the memory shares reads every partition of the cluster. */
   private static final long SHARE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final long EXPIRATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /** How often followers index their tails, and leaders expire sequence states. */
+  private static final long STATE_UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final LoopContext loopContext;
   private final EventLoop loop;
@@ -87,7 +90,7 @@ public final class Broker {
   private final Set<Integer> archivingGroupIds = new TreeSet<>();
 
   private double maintenanceCredit;
-  private long nextExpirationNanos = Long.MIN_VALUE;
+  private long nextStateUpdateNanos = Long.MIN_VALUE;
   private boolean isMetadataCurrent;
   private boolean areSharesOutdated;
   private long nextShareUpdateNanos = Long.MIN_VALUE;
@@ -112,7 +115,8 @@ public final class Broker {
             loop,
             loopContext.cluster(),
             config,
-            writeBudget,
+            new LoopBudget(loop, writeBudget),
+            new TailBuffer(),
             stateBudgets,
             producers,
             new SequenceClock(loopContext.cluster()),
@@ -186,10 +190,14 @@ public final class Broker {
   }
 
   private void handleWrite(Connection connection, Write write) {
-    takeovers.runAfterTakeover(
-        write.groupId(),
-        write.batch().length,
-        () -> writeHandler.handleNativeWrite(connection, write));
+    if (takeovers.isEmpty()) {
+      writeHandler.handleNativeWrite(connection, write);
+    } else {
+      takeovers.runAfterTakeover(
+          write.groupId(),
+          write.batch().length,
+          () -> writeHandler.handleNativeWrite(connection, write));
+    }
   }
 
   private void handlePush(PushOutcome push) {
@@ -213,7 +221,7 @@ public final class Broker {
       Partition partition = changedPartitions.removeFirst();
       partition.clearChange();
       Tracer.recordOffset(Stage.READABLE, partition.getGroupId(), partition.getLastStableOffset());
-      if (partition.isLeader() || partition.isDeleted()) {
+      if (!takeovers.isEmpty() && (partition.isLeader() || partition.isDeleted())) {
         takeovers.endTakeover(partition.getGroupId());
       }
       for (Consumer<Partition> listener : listeners) {
@@ -232,11 +240,10 @@ public final class Broker {
     }
   }
 
-  private void expireSequences(long nowNanos) {
-    if (nowNanos < nextExpirationNanos || !context.supportsVersion(Versions.V4)) {
+  private void expireSequences() {
+    if (!context.supportsVersion(Versions.V4)) {
       return;
     }
-    nextExpirationNanos = nowNanos + EXPIRATION_INTERVAL_NANOS;
     for (Partition partition : maintenanceQueue) {
       PartitionLeader leader = partition.getLeader();
       if (leader != null) {
@@ -252,7 +259,11 @@ public final class Broker {
     context.monitor().runTimers(nowNanos);
     takeovers.runTimers(nowNanos);
     updateMemoryShares(nowNanos);
-    expireSequences(nowNanos);
+    if (nowNanos >= nextStateUpdateNanos) {
+      nextStateUpdateNanos = nowNanos + STATE_UPDATE_INTERVAL_NANOS;
+      context.tails().indexTails();
+      expireSequences();
+    }
     while (!leadersWithMarkers.isEmpty()) {
       leadersWithMarkers.removeFirst().flushMarkers();
     }

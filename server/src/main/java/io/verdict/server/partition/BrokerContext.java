@@ -9,11 +9,12 @@ import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.server.partition.compaction.CompactionQueue;
 import io.verdict.server.partition.deferral.DeferralScheduler;
 import io.verdict.server.partition.log.ReplicaSetBudgets;
+import io.verdict.server.partition.log.TailBuffer;
 import io.verdict.server.partition.read.SearchQueue;
 import io.verdict.server.partition.transaction.TransactionMonitor;
 import io.verdict.server.partition.write.ProducerRegistry;
 import io.verdict.server.partition.write.SequenceClock;
-import io.verdict.server.runtime.MemoryBudget;
+import io.verdict.server.runtime.LoopBudget;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,8 @@ public record BrokerContext(
     EventLoop loop,
     ClusterView cluster,
     BrokerConfig config,
-    MemoryBudget writeBudget,
+    LoopBudget writeBudget,
+    TailBuffer tails,
     ReplicaSetBudgets stateBudgets,
     ProducerRegistry producers,
     SequenceClock sequenceClock,

@@ -25,6 +25,7 @@ import io.verdict.server.partition.log.Retention;
 import io.verdict.server.partition.log.SegmentHeads;
 import io.verdict.server.partition.log.SourceOffsets;
 import io.verdict.server.partition.log.StateAccount;
+import io.verdict.server.partition.log.TailBuffer;
 import io.verdict.server.partition.log.WriteEntry;
 import io.verdict.server.partition.read.PartitionReader;
 import io.verdict.server.partition.transaction.PartitionTransaction;
@@ -60,7 +61,11 @@ public final class Partition {
   private final WriteFinder writeFinder;
   private final Retention retention;
   private final IdempotentExpiration idempotentExpiration;
+  private final Machine machine;
+
+  /** On a follower, it lacks the entries of the {@link TailBuffer}. */
   private PartitionState state;
+
   private @Nullable PartitionLeader leader;
   private boolean isChangeQueued;
   private boolean isDeleted;
@@ -88,6 +93,7 @@ public final class Partition {
     // The replica set is unknown until the metadata has arrived.
     this.stateAccount = new StateAccount(context.stateBudgets().getShare());
     this.state = new PartitionState(new byte[0], 0, 0);
+    this.machine = new Machine(context.tails());
     this.segmentHeads = new SegmentHeads(replica);
     this.reader = new PartitionReader(this, replica, segmentHeads, context.searches());
     this.writeFinder = new WriteFinder(context.loop(), this);
@@ -98,7 +104,7 @@ public final class Partition {
   static Partition openPartition(
       BrokerContext context, ReplicaHost host, int groupId, List<ReplicaId> initialVoters) {
     return host.openReplica(
-            groupId, initialVoters, replica -> new Partition(context, replica).new Machine())
+            groupId, initialVoters, replica -> new Partition(context, replica).machine)
         .getPartition();
   }
 
@@ -118,7 +124,7 @@ public final class Partition {
 
   /** Returns the committed start offset, so no later leader reports a lower one. */
   public long getLogStartOffset() {
-    return state.compactedLog.getStartOffset();
+    return getState().compactedLog.getStartOffset();
   }
 
   /** Exceeds the log start offset while a deletion of this replica's segments is not committed. */
@@ -142,7 +148,7 @@ public final class Partition {
    */
   public long getDiscardedEndOffset() {
     long endOffset = sourceOffsets.discardedEndOffset();
-    return state.compactedLog.getEndOffset() < endOffset ? endOffset : 0;
+    return getState().compactedLog.getEndOffset() < endOffset ? endOffset : 0;
   }
 
   /** The checkpoint that deletes the segments below {@code startOffset} also stores that offset. */
@@ -164,7 +170,7 @@ public final class Partition {
    */
   public long findMissingOffset() {
     CompactedCopy copy =
-        new CompactedCopy(state.compactedLog.toStoredForm(), state.gaps, sourceOffsets);
+        new CompactedCopy(getState().compactedLog.toStoredForm(), getState().gaps, sourceOffsets);
     for (long index = replica.getAppliedIndex() + 1; index <= replica.getLastIndex(); index++) {
       LogEntry entry = Objects.requireNonNull(replica.getLogReader().getCachedEntry(index));
       if (entry.type() == LogEntry.Type.COMMAND) {
@@ -180,12 +186,12 @@ public final class Partition {
 
   /** Returns the first offset of an open transaction, or else the log end offset. */
   public long getLastStableOffset() {
-    return state.getLastStableOffset();
+    return getState().getLastStableOffset();
   }
 
   /** Returns the offset after the last record that is fsynced on a majority. */
   public long getLogEndOffset() {
-    return state.getNextOffset();
+    return getState().getNextOffset();
   }
 
   /**
@@ -201,7 +207,7 @@ public final class Partition {
   public EpochOffset findEpochEnd(int leaderEpoch) {
     return leaderEpoch >= getLeaderEpoch()
         ? new EpochOffset(getLeaderEpoch(), getLogEndOffset())
-        : state.findEpochEnd(leaderEpoch);
+        : getState().findEpochEnd(leaderEpoch);
   }
 
   public PartitionReader getReader() {
@@ -211,7 +217,7 @@ public final class Partition {
   /** Returns null unless this replica leads. */
   public @Nullable KeyedLog getKeyedLog() {
     PartitionLeader activeLeader = getLeader();
-    return activeLeader == null ? null : new KeyedLog(activeLeader, state);
+    return activeLeader == null ? null : new KeyedLog(activeLeader, getState());
   }
 
   /** Returns null unless this replica leads. */
@@ -253,13 +259,14 @@ public final class Partition {
    * Returns the transactions without a known outcome: by first offset, and then the deferred ones.
    */
   public List<OpenTransaction> listOpenTransactions(int maxCount) {
-    return describeTransactions(Streams.stream(state.getUndecidedTransactions()).limit(maxCount));
+    return describeTransactions(
+        Streams.stream(getState().getUndecidedTransactions()).limit(maxCount));
   }
 
   /** Reports whether this replica shows {@code id}, of Kafka's protocol V2, as open or aborted. */
   public void checkOpenOrAborted(TransactionId id, Consumer<Boolean> callback) {
-    PartitionTransaction transaction = state.findTransaction(id);
-    SequenceState latest = state.sequences.getState(id.producerId());
+    PartitionTransaction transaction = getState().findTransaction(id);
+    SequenceState latest = getState().sequences.getState(id.producerId());
     if (transaction != null) {
       callback.accept(transaction.status != PartitionTransaction.Status.COMMITTED);
     } else if (latest != null
@@ -275,8 +282,8 @@ public final class Partition {
   public List<OpenTransaction> listOldestAndKafkaTransactions(int oldestCount) {
     return describeTransactions(
         Stream.concat(
-            Streams.stream(state.getUndecidedTransactions()).limit(oldestCount),
-            Streams.stream(state.getUndecidedTransactions())
+            Streams.stream(getState().getUndecidedTransactions()).limit(oldestCount),
+            Streams.stream(getState().getUndecidedTransactions())
                 .skip(oldestCount)
                 .filter(transaction -> !transaction.isNative)));
   }
@@ -304,7 +311,11 @@ public final class Partition {
     return segmentHeads;
   }
 
+  /** Returns the state after every applied entry. */
   public PartitionState getState() {
+    if (leader == null) {
+      machine.indexEntries();
+    }
     return state;
   }
 
@@ -320,7 +331,7 @@ public final class Partition {
   }
 
   void setReplicaSet(int[] nodeIds) {
-    stateAccount.moveToShare(context.stateBudgets().getShare(nodeIds), state);
+    stateAccount.moveToShare(context.stateBudgets().getShare(nodeIds), getState());
   }
 
   /** Counts the current size of the state against its budgets. */
@@ -349,14 +360,14 @@ public final class Partition {
       retention.applyRetention(
           nowNanos / 1_000_000, context.loop().getWallClockMillis(), topicConfig);
     }
-    idempotentExpiration.sampleOffset(nowNanos, state.getNextOffset());
+    idempotentExpiration.sampleOffset(nowNanos, getState().getNextOffset());
     PartitionLeader activeLeader = getLeader();
     if (activeLeader != null) {
       activeLeader.cleaner.runMaintenance(getTopicConfig());
       activeLeader.sweepProducers(
           nowNanos,
           idempotentExpiration.getExpiredOffset(
-              state.sequences.getSize(), stateAccount.needsProducerExpiration()));
+              getState().sequences.getSize(), stateAccount.needsProducerExpiration()));
     }
   }
 
@@ -381,8 +392,8 @@ public final class Partition {
     if (committed && postponeCommit(transactionId)) {
       return;
     }
-    long previousStableOffset = state.getLastStableOffset();
-    PartitionTransaction transaction = state.recordOutcome(transactionId, committed);
+    long previousStableOffset = getState().getLastStableOffset();
+    PartitionTransaction transaction = getState().recordOutcome(transactionId, committed);
     if (transaction == null) {
       if (!committed) {
         context.monitor().recordEarlyAbort(transactionId);
@@ -400,7 +411,7 @@ public final class Partition {
    * active leader knows every entry that defers it.
    */
   private boolean postponeCommit(TransactionId transactionId) {
-    PartitionTransaction transaction = state.findTransaction(transactionId);
+    PartitionTransaction transaction = getState().findTransaction(transactionId);
     if (transaction == null || !transaction.isNative || !transaction.isOpen()) {
       return false;
     }
@@ -444,7 +455,7 @@ public final class Partition {
     if (writer == null || writer.getLeaderEpoch() != term) {
       return;
     }
-    writer.completeWrite(index, write, nowNanos);
+    writer.completePendingWrites(index, nowNanos);
     if (!write.getKind().isTransactional()) {
       writer.deferrals.recordCommittedBatch(write.getProducerId(), write.getBaseOffset());
     }
@@ -475,38 +486,59 @@ public final class Partition {
   }
 
   /** The replica's callbacks, kept out of the partition's public methods. */
-  private final class Machine implements StateMachine {
+  private final class Machine extends TailBuffer.Tail implements StateMachine {
     /** A skip that this replica appended as a leader that did not serve yet. */
     private @Nullable AppendedSkip earlySkip;
 
     private record AppendedSkip(long term, long index, ControlEntry.SkipOffsets entry) {}
+
+    Machine(TailBuffer tails) {
+      super(tails);
+    }
 
     Partition getPartition() {
       return Partition.this;
     }
 
     @Override
+    protected PartitionState getIndexedState() {
+      return state;
+    }
+
+    @Override
+    protected void onIndexed() {
+      updateStateSize();
+    }
+
+    @Override
     public void applyEntry(long index, long term, byte[] payload) {
+      if (leader == null) {
+        if (tryAddEntry(term, payload, context.loop().getMonotonicNanos())) {
+          return;
+        }
+        indexEntries();
+      }
       if (ControlEntry.isControlEntry(payload)) {
         applyControlEntry(term, ControlEntry.decodeEntry(payload));
         if (leader != null) {
           leader.cleaner.completeEntry(index);
         }
+        updateStateSize();
       } else {
         applyWrite(index, term, new WriteEntry(payload));
+        stateAccount.updateSizeIfGrown(state);
       }
-      updateStateSize();
     }
 
     @Override
     public byte[] createSnapshot() {
-      state.enableSnapshotVersion2();
+      getState().enableSnapshotVersion2();
       return attachSourceOffsets(state.createSnapshot(), sourceOffsets);
     }
 
     @Override
     public byte[] exportSnapshot(byte[] snapshot) {
-      CompactedLog log = state.compactedLog;
+      CompactedLog log = getState().compactedLog;
       long compactedEndOffset =
           log.hasChunks() ? PartitionSnapshot.decodeSnapshot(snapshot).base().nextOffset() : 0;
       // A leader's log has every deletion, and a recovery may have undone a reported one.
@@ -522,7 +554,7 @@ public final class Partition {
       if (offsets.compactedEndOffset() == 0 || !context.supportsVersion(Versions.V4)) {
         return snapshot;
       }
-      long storedEndOffset = Math.max(state.getNextOffset(), offsets.discardedEndOffset());
+      long storedEndOffset = Math.max(getNextOffset(), offsets.discardedEndOffset());
       for (long index = replica.getAppliedIndex() + 1; index <= replica.getLastIndex(); index++) {
         WriteEntry write =
             WriteEntry.findWrite(
@@ -540,6 +572,7 @@ public final class Partition {
     @Override
     public void restoreSnapshot(long index, byte[] snapshot) {
       closeLeader(ErrorCode.NOT_LEADER);
+      indexEntries();
       state =
           new PartitionState(
               snapshot,
@@ -580,7 +613,7 @@ public final class Partition {
 
     @Override
     public void onLeadershipGained() {
-      leader = new PartitionLeader(context, replica, Partition.this, state);
+      leader = new PartitionLeader(context, replica, Partition.this, getState());
       if (earlySkip != null && earlySkip.term() == replica.getTerm()) {
         leader.trackSkip(earlySkip.index(), earlySkip.entry());
       }
@@ -603,16 +636,6 @@ public final class Partition {
     public long getStartOffset() {
       retention.recordFollowerQuery();
       return retention.getDeletedEndOffset();
-    }
-
-    @Override
-    public long getNextOffset() {
-      return state.getNextOffset();
-    }
-
-    @Override
-    public long getMaxTimestamp() {
-      return state.getMaxTimestamp();
     }
   }
 }

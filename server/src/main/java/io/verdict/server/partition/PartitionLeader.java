@@ -17,6 +17,7 @@ import io.verdict.server.partition.transaction.PartitionTransaction;
 import io.verdict.server.partition.write.DuplicateWrites;
 import io.verdict.server.partition.write.ExpiredProducers;
 import io.verdict.server.partition.write.KeyedLog;
+import io.verdict.server.partition.write.PendingWrites;
 import io.verdict.server.partition.write.ProducerEpoch;
 import io.verdict.server.partition.write.RequestBudget;
 import io.verdict.server.partition.write.SequenceExpiration;
@@ -33,7 +34,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,12 +56,7 @@ public final class PartitionLeader {
   private final int leaderEpoch;
   private final long startNanos;
 
-  /** In index order. */
-  private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
-
-  /** The sequence state after the pending writes, for the producers that have any. */
-  private final Long2ObjectHashMap<SequenceState> pendingSequences = new Long2ObjectHashMap<>();
-
+  private final PendingWrites pendingWrites = new PendingWrites();
   private final ArrayDeque<PartitionTransaction> unmarkedTransactions = new ArrayDeque<>();
   private long nextOffset;
   private long lastWriteIndex;
@@ -72,10 +67,6 @@ public final class PartitionLeader {
   private long inheritedEndOffset;
 
   private long nextProducerSweepNanos;
-
-  /** A write, or a task without an offset, that is completed when {@code index} is applied. */
-  private record PendingWrite(
-      long index, long baseOffset, long appendNanos, WriteCallback callback) {}
 
   PartitionLeader(
       BrokerContext context, Replica replica, Partition partition, PartitionState state) {
@@ -157,12 +148,12 @@ public final class PartitionLeader {
 
   /** Returns a producer's sequence state, including its pending writes. */
   public @Nullable SequenceState getSequenceState(long producerId) {
-    SequenceState pending = pendingSequences.get(producerId);
+    SequenceState pending = pendingWrites.findSequenceState(producerId);
     return pending != null ? pending : state.sequences.getState(producerId);
   }
 
   public boolean hasPendingWrites(long producerId) {
-    return pendingSequences.containsKey(producerId);
+    return pendingWrites.findSequenceState(producerId) != null;
   }
 
   /** Gives {@code task} NONE once the writes appended so far are applied, or else an error. */
@@ -170,12 +161,14 @@ public final class PartitionLeader {
     if (nextOffset == state.getNextOffset()) {
       task.accept(ErrorCode.NONE);
     } else {
-      pendingWrites.add(
-          new PendingWrite(
+      pendingWrites.addItem(
+          new PendingWrites.Item(
               lastWriteIndex,
               WriteCallback.UNKNOWN_OFFSET,
-              0,
-              (error, unknownOffset) -> task.accept(error)));
+              /* appendNanos= */ 0,
+              (error, unknownOffset) -> task.accept(error),
+              /* producerId= */ 0,
+              /* sequenceState= */ null));
     }
   }
 
@@ -333,16 +326,23 @@ public final class PartitionLeader {
     nextOffset += recordCount;
     lastWriteIndex =
         replica.appendEntry(WriteEntry.encodeWrite(request, sequence, baseOffset, leaderEpoch));
-    pendingWrites.add(
-        new PendingWrite(
-            lastWriteIndex, baseOffset, context.loop().getMonotonicNanos(), request.callback()));
-    if (request.kind().isSequenced()) {
-      int epoch = request.transactionId().epoch();
-      int sequenceCount = request.kind().getSequenceCount(recordCount);
-      pendingSequences.put(
-          request.getProducerId(),
-          SequenceState.advanceState(previous, epoch, sequence, sequenceCount, baseOffset));
-    }
+    SequenceState sequenceState =
+        request.kind().isSequenced()
+            ? SequenceState.advanceState(
+                previous,
+                request.transactionId().epoch(),
+                sequence,
+                request.kind().getSequenceCount(recordCount),
+                baseOffset)
+            : null;
+    pendingWrites.addItem(
+        new PendingWrites.Item(
+            lastWriteIndex,
+            baseOffset,
+            context.loop().getMonotonicNanos(),
+            request.callback(),
+            request.getProducerId(),
+            sequenceState));
   }
 
   private ErrorCode getAppendError(WriteRequest request) {
@@ -360,23 +360,14 @@ public final class PartitionLeader {
     return replica.getAppendError();
   }
 
-  /** Acknowledges a write of this leader epoch that has been applied. */
-  void completeWrite(long index, WriteEntry write, long nowNanos) {
-    SequenceState pending = pendingSequences.get(write.getProducerId());
-    if (pending != null && pending.lastBaseOffset() == write.getBaseOffset()) {
-      pendingSequences.remove(write.getProducerId());
-    }
-    completePendingWrites(index, nowNanos);
-  }
-
   /** Completes what waits for an applied entry that has advanced the next offset. */
   void completePendingWrites(long index, long nowNanos) {
-    while (!pendingWrites.isEmpty() && pendingWrites.getFirst().index() <= index) {
-      PendingWrite completed = pendingWrites.removeFirst();
-      if (completed.baseOffset() != WriteCallback.UNKNOWN_OFFSET) {
-        context.deferrals().recordWrite(nowNanos - completed.appendNanos());
+    PendingWrites.Item completed;
+    while ((completed = pendingWrites.pollItem(index)) != null) {
+      if (completed.baseOffset != WriteCallback.UNKNOWN_OFFSET) {
+        context.deferrals().recordWrite(nowNanos - completed.appendNanos);
       }
-      completed.callback().onComplete(ErrorCode.NONE, completed.baseOffset());
+      completed.callback.onComplete(ErrorCode.NONE, completed.baseOffset);
     }
   }
 
@@ -474,7 +465,7 @@ public final class PartitionLeader {
               isIdempotent
                   ? sequenceState.lastBaseOffset() < expiredOffset
                   : isFenced.test(producer);
-          if (!isObsolete || pendingSequences.containsKey(producerId)) {
+          if (!isObsolete || hasPendingWrites(producerId)) {
             return;
           }
           if (isIdempotent) {
@@ -503,8 +494,9 @@ public final class PartitionLeader {
     deferrals.close(error);
     locator.close(error);
     cleaner.close();
-    while (!pendingWrites.isEmpty()) {
-      pendingWrites.removeFirst().callback().onComplete(error, WriteCallback.UNKNOWN_OFFSET);
+    PendingWrites.Item failed;
+    while ((failed = pendingWrites.pollItem(Long.MAX_VALUE)) != null) {
+      failed.callback.onComplete(error, WriteCallback.UNKNOWN_OFFSET);
     }
   }
 }

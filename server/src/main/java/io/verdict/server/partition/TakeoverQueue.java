@@ -35,6 +35,10 @@ final class TakeoverQueue {
     this.budget = budget;
   }
 
+  boolean isEmpty() {
+    return takeoversByGroup.isEmpty();
+  }
+
   void startTakeover(int groupId, long timeoutNanos) {
     if (!takeoversByGroup.containsKey(groupId)) {
       takeoversByGroup.put(

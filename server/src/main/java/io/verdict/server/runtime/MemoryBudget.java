@@ -31,6 +31,11 @@ public final class MemoryBudget {
     return new MemoryBudget(limitBytes, parent, /* isFairShare= */ true);
   }
 
+  /** Returns the remainder of such a share, which holds {@code usedBytes}. */
+  public static long computeFairShare(long parentAvailableBytes, long usedBytes) {
+    return (parentAvailableBytes - usedBytes) / 2;
+  }
+
   /** Reserves {@code byteCount} and returns true, unless this budget is exhausted. */
   public boolean tryReserveBytes(long byteCount) {
     boolean isAdmitted = !isExhausted();
@@ -103,6 +108,6 @@ public final class MemoryBudget {
     }
     long parentBytes = currentParent.getAvailableBytes();
     return Math.min(
-        availableBytes, isFairShare ? (parentBytes - usedBytes.get()) / 2 : parentBytes);
+        availableBytes, isFairShare ? computeFairShare(parentBytes, usedBytes.get()) : parentBytes);
   }
 }

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Streams a partition's committed records from the loop that owns it to a fetch session's loop,
@@ -29,6 +30,10 @@ final class PartitionWatch {
 
   /** Called on the session's loop. */
   final BiConsumer<PartitionWatch, Update> listener;
+
+  // The links among the watches of its partition.
+  @Nullable PartitionWatch previous;
+  @Nullable PartitionWatch next;
 
   long nextOffset;
   boolean isCancelled;

@@ -33,7 +33,9 @@ final class PartitionWatcher implements Watcher {
   private static final ThrottledLog READ_FAILURES = new ThrottledLog(PartitionWatcher.class);
 
   private final KafkaLoop loop;
-  private final Int2ObjectHashMap<Set<PartitionWatch>> watchesByGroup = new Int2ObjectHashMap<>();
+
+  /** The lists are linked, since a set for each partition would cost three more cache misses. */
+  private final Int2ObjectHashMap<PartitionWatch> firstWatchByGroup = new Int2ObjectHashMap<>();
 
   /**
    * The bytes by which the disk reads in progress may exceed their limits, since each returns at
@@ -69,7 +71,10 @@ final class PartitionWatcher implements Watcher {
 
   @Override
   public void startWatch(PartitionWatch watch) {
-    watchesByGroup.computeIfAbsent(watch.groupId, groupId -> new LinkedHashSet<>()).add(watch);
+    watch.next = firstWatchByGroup.put(watch.groupId, watch);
+    if (watch.next != null) {
+      watch.next.previous = watch;
+    }
     pollWatch(watch);
   }
 
@@ -81,18 +86,27 @@ final class PartitionWatcher implements Watcher {
 
   @Override
   public void cancelWatch(PartitionWatch watch) {
+    if (watch.isCancelled) {
+      return;
+    }
     watch.isCancelled = true;
     queuedWatches.remove(watch);
-    Set<PartitionWatch> watches = watchesByGroup.get(watch.groupId);
-    if (watches != null && watches.remove(watch) && watches.isEmpty()) {
-      watchesByGroup.remove(watch.groupId);
+    if (watch.next != null) {
+      watch.next.previous = watch.previous;
+    }
+    if (watch.previous != null) {
+      watch.previous.next = watch.next;
+    } else if (watch.next != null) {
+      firstWatchByGroup.put(watch.groupId, watch.next);
+    } else {
+      firstWatchByGroup.remove(watch.groupId);
     }
   }
 
   /** No event reports that a leader has lost its quorum, or has regained it. */
   private void checkQuorums() {
-    for (Set<PartitionWatch> watches : watchesByGroup.values()) {
-      for (PartitionWatch watch : watches) {
+    for (PartitionWatch first : firstWatchByGroup.values()) {
+      for (PartitionWatch watch = first; watch != null; watch = watch.next) {
         Errors error =
             Leadership.checkLeader(loop.getPartition(watch.groupId), watch.expectedLeaderEpoch);
         if ((error == Errors.NONE) == watch.needsUpdate) {
@@ -103,9 +117,8 @@ final class PartitionWatcher implements Watcher {
   }
 
   private void pollGroup(int groupId) {
-    Set<PartitionWatch> watches = watchesByGroup.get(groupId);
-    if (watches != null) {
-      watches.forEach(this::pollWatch);
+    for (PartitionWatch watch = firstWatchByGroup.get(groupId); watch != null; watch = watch.next) {
+      pollWatch(watch);
     }
   }
 

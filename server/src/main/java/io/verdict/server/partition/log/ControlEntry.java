@@ -18,9 +18,11 @@ public sealed interface ControlEntry {
   Codec<ControlEntry> CODEC = Codec.of(ControlEntry.class);
 
   /** Ends transactions. A marker for a transaction that is not open has no effect. */
-  @Tag(1)
+  @Tag(Markers.TAG)
   record Markers(List<TransactionId> committed, List<TransactionId> aborted)
-      implements ControlEntry {}
+      implements ControlEntry {
+    private static final int TAG = 1;
+  }
 
   /**
    * Updates a long transaction's timeout, for replicas that apply its first write late or restart.
@@ -93,7 +95,16 @@ public sealed interface ControlEntry {
   }
 
   static ControlEntry decodeEntry(byte[] payload) {
-    return CODEC.decode(payload, 1, payload.length - 1);
+    return decodeEntry(payload, 0, payload.length);
+  }
+
+  static ControlEntry decodeEntry(byte[] bytes, int start, int length) {
+    return CODEC.decode(bytes, start + 1, length - 1);
+  }
+
+  /** Tells from the tag, without decoding, whether a control entry is {@link Markers}. */
+  static boolean isMarkers(byte[] payload) {
+    return payload[1] == Markers.TAG;
   }
 
   default byte[] encodeEntry() {

@@ -21,11 +21,16 @@ import java.util.concurrent.ConcurrentHashMap;
  * use. The set's share is the smallest on any of them, which assumes equal heaps.
  */
 public final class ReplicaSetBudgets {
+  private static final int MIN_UNCOUNTED_DIVISOR = 1_024;
+
   /** The budgets that the partitions on one set of brokers share. */
   static final class Share {
     final MemoryBudget sequences;
     final MemoryBudget transactions;
     volatile int partitionCount = 1;
+
+    /** By how much one partition's state may exceed what is counted for it. */
+    volatile long maxUncountedBytes;
 
     private Share(MemoryBudget nodeSequences, MemoryBudget nodeTransactions) {
       sequences = new MemoryBudget(nodeSequences.getLimitBytes(), nodeSequences);
@@ -76,6 +81,9 @@ public final class ReplicaSetBudgets {
             share.partitionCount = partitionCount;
             share.sequences.setLimitBytes((long) (fraction * sequences.getLimitBytes()));
             share.transactions.setLimitBytes((long) (fraction * transactions.getLimitBytes()));
+            share.maxUncountedBytes =
+                Math.min(share.sequences.getLimitBytes(), share.transactions.getLimitBytes())
+                    / Math.max(MIN_UNCOUNTED_DIVISOR, 8 * partitionCount);
           }
         });
   }

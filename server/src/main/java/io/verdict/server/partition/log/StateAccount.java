@@ -23,10 +23,30 @@ public final class StateAccount {
   }
 
   public void updateSize(PartitionState state) {
-    setBytes(
-        (long) SEQUENCE_BYTES * state.sequences.getSize(),
-        (long) TRANSACTION_BYTES * state.getUnmarkedTransactionCount()
-            + BATCH_BYTES * (state.getUnmarkedBatchCount() + state.abortedBatches.getSize()));
+    setBytes(computeSequenceBytes(state), computeTransactionBytes(state));
+  }
+
+  /**
+   * Saves most writes the atomic updates. The entry with their markers updates the size exactly.
+   */
+  public void updateSizeIfGrown(PartitionState state) {
+    long growthBytes =
+        computeSequenceBytes(state)
+            - sequenceBytes
+            + computeTransactionBytes(state)
+            - transactionBytes;
+    if (growthBytes > share.maxUncountedBytes) {
+      updateSize(state);
+    }
+  }
+
+  private static long computeSequenceBytes(PartitionState state) {
+    return (long) SEQUENCE_BYTES * state.sequences.getSize();
+  }
+
+  private static long computeTransactionBytes(PartitionState state) {
+    return (long) TRANSACTION_BYTES * state.getUnmarkedTransactionCount()
+        + BATCH_BYTES * (state.getUnmarkedBatchCount() + state.abortedBatches.getSize());
   }
 
   public void moveToShare(ReplicaSetBudgets.Share newShare, PartitionState state) {

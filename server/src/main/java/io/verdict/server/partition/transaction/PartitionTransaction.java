@@ -59,7 +59,8 @@ public final class PartitionTransaction {
   /** The total duration of its deferrals that have ended. */
   public long deferredNanos;
 
-  // The links of its TransactionTable.
+  // The fields of its TransactionTable.
+  int hash;
   @Nullable PartitionTransaction nextInChain;
   @Nullable PartitionTransaction previousOpen;
   @Nullable PartitionTransaction nextOpen;

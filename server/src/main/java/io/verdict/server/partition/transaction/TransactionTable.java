@@ -1,5 +1,7 @@
 package io.verdict.server.partition.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.AbstractSequentialIterator;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.AbstractCollection;
@@ -8,7 +10,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +21,10 @@ import org.jspecify.annotations.Nullable;
  * journal/experiments/cache-misses.md.
  */
 public final class TransactionTable {
-  private static final int MAX_SPARSE_CAPACITY = 256;
+  private static final int MIN_CAPACITY = 16;
 
-  /** By the hash code of the id, so that a lookup of an absent id reads no transaction. */
-  private final Int2ObjectHashMap<PartitionTransaction> chains = new Int2ObjectHashMap<>();
+  /** The chains, by the hash of the id. At most half are in use. */
+  private @Nullable PartitionTransaction[] buckets = new PartitionTransaction[MIN_CAPACITY];
 
   private int size;
   private int openCount;
@@ -34,8 +36,9 @@ public final class TransactionTable {
   }
 
   public @Nullable PartitionTransaction findTransaction(TransactionId id) {
-    PartitionTransaction transaction = chains.get(id.hashCode());
-    while (transaction != null && !transaction.id.equals(id)) {
+    int hash = computeHash(id);
+    PartitionTransaction transaction = buckets[getBucket(hash)];
+    while (transaction != null && (transaction.hash != hash || !transaction.id.equals(id))) {
       transaction = transaction.nextInChain;
     }
     return transaction;
@@ -43,29 +46,36 @@ public final class TransactionTable {
 
   /** Adds a transaction whose id is absent. */
   public void addTransaction(PartitionTransaction transaction) {
-    transaction.nextInChain = chains.put(transaction.id.hashCode(), transaction);
-    size++;
+    if (++size > buckets.length / 2) {
+      resizeBuckets(buckets.length * 2);
+    }
+    transaction.hash = computeHash(transaction.id);
+    linkChain(transaction);
   }
 
   /** Removes a transaction of this table that is not in the open list. */
   public void removeTransaction(PartitionTransaction transaction) {
-    int hash = transaction.id.hashCode();
-    PartitionTransaction member = chains.remove(hash);
-    while (member != null) {
-      PartitionTransaction next = member.nextInChain;
-      member.nextInChain = member == transaction ? null : chains.put(hash, member);
-      member = next;
+    int bucket = getBucket(transaction.hash);
+    PartitionTransaction previous = requireNonNull(buckets[bucket]);
+    if (previous == transaction) {
+      buckets[bucket] = transaction.nextInChain;
+    } else {
+      while (previous.nextInChain != transaction) {
+        previous = requireNonNull(previous.nextInChain);
+      }
+      previous.nextInChain = transaction.nextInChain;
     }
-    size--;
-    if (chains.capacity() > MAX_SPARSE_CAPACITY && size < chains.capacity() / 64) {
-      chains.compact();
+    transaction.nextInChain = null;
+    // Each marker entry removes most transactions, so only a much too large array shrinks.
+    if (--size < buckets.length / 256) {
+      resizeBuckets(buckets.length / 2);
     }
   }
 
   /** Returns a copy, sorted by first offset. */
   public List<PartitionTransaction> listTransactions() {
     List<PartitionTransaction> transactions = new ArrayList<>(size);
-    for (PartitionTransaction head : chains.values()) {
+    for (PartitionTransaction head : buckets) {
       for (PartitionTransaction member = head; member != null; member = member.nextInChain) {
         transactions.add(member);
       }
@@ -115,6 +125,33 @@ public final class TransactionTable {
         };
       }
     };
+  }
+
+  private static int computeHash(TransactionId id) {
+    return Hashing.hash(id.hashCode());
+  }
+
+  private int getBucket(int hash) {
+    return hash & (buckets.length - 1);
+  }
+
+  private void linkChain(PartitionTransaction transaction) {
+    int bucket = getBucket(transaction.hash);
+    transaction.nextInChain = buckets[bucket];
+    buckets[bucket] = transaction;
+  }
+
+  private void resizeBuckets(int capacity) {
+    @Nullable PartitionTransaction[] previousBuckets = buckets;
+    buckets = new PartitionTransaction[capacity];
+    for (PartitionTransaction head : previousBuckets) {
+      PartitionTransaction member = head;
+      while (member != null) {
+        PartitionTransaction next = member.nextInChain;
+        linkChain(member);
+        member = next;
+      }
+    }
   }
 
   private void linkOpen(

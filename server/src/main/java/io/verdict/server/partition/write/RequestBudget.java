@@ -1,6 +1,7 @@
 package io.verdict.server.partition.write;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.server.runtime.LoopBudget;
 import io.verdict.server.runtime.MemoryBudget;
 import java.util.function.Consumer;
 
@@ -12,10 +13,11 @@ public final class RequestBudget {
   /** Covers a request's objects and callbacks, and its entries in queues. */
   public static final int OVERHEAD_BYTES = 512;
 
-  private final MemoryBudget budget;
+  private final LoopBudget nodeBudget;
+  private long usedBytes;
 
-  public RequestBudget(MemoryBudget nodeBudget) {
-    budget = MemoryBudget.createFairShare(Long.MAX_VALUE, nodeBudget);
+  public RequestBudget(LoopBudget nodeBudget) {
+    this.nodeBudget = nodeBudget;
   }
 
   /**
@@ -24,10 +26,11 @@ public final class RequestBudget {
    */
   void admitWrite(int batchBytes, WriteCallback callback, Consumer<WriteCallback> handler) {
     int sizeBytes = batchBytes + OVERHEAD_BYTES;
-    if (budget.tryReserveBytes(sizeBytes)) {
+    if (getAvailableBytes() > 0) {
+      addBytes(sizeBytes);
       handler.accept(
           (error, baseOffset) -> {
-            budget.releaseBytes(sizeBytes);
+            addBytes(-sizeBytes);
             callback.onComplete(error, baseOffset);
           });
     } else {
@@ -45,6 +48,15 @@ public final class RequestBudget {
   }
 
   public boolean isHalfUsed() {
-    return budget.isHalfUsed();
+    return usedBytes >= getAvailableBytes();
+  }
+
+  private long getAvailableBytes() {
+    return MemoryBudget.computeFairShare(nodeBudget.getAvailableBytes(), usedBytes);
+  }
+
+  private void addBytes(long byteCount) {
+    usedBytes += byteCount;
+    nodeBudget.reserveBytes(byteCount);
   }
 }

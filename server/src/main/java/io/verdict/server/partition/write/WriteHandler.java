@@ -274,6 +274,9 @@ public final class WriteHandler {
                   isUnknownError ? ErrorCode.WRITE_REJECTED : error,
                   baseOffset));
         };
+    // Each voting write has its own wrapper, which would displace the producer's connections.
+    Connection producer =
+        connection instanceof VoteSender.VotingConnection voting ? voting.producer() : connection;
     byte[] batch = write.batch();
     traffic.recordBytes(
         connection.getPeer().principal(), null, batch.length, 0, clock.getMonotonicNanos());
@@ -295,8 +298,7 @@ public final class WriteHandler {
         || ByteBuffer.wrap(batch).getLong(RecordBatches.PRODUCER_ID) != NO_PRODUCER_ID) {
       request.refuse(ErrorCode.INVALID_REQUEST);
     } else {
-      submitTransactionalWrite(
-          groupId, request, connection.getPeer().principal(), connection, null);
+      submitTransactionalWrite(groupId, request, producer.getPeer().principal(), producer, null);
     }
   }
 
