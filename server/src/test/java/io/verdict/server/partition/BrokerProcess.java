@@ -53,7 +53,7 @@ public final class BrokerProcess {
   StorageConfig storageConfig = StorageConfig.TINY;
 
   /** Applies from the next start. */
-  MemoryConfig memoryConfig = MemoryConfig.DEFAULT;
+  public MemoryConfig memoryConfig = MemoryConfig.DEFAULT;
 
   /** Applies from the next start. */
   BrokerConfig brokerConfig = BrokerConfig.DEFAULT;

@@ -65,15 +65,13 @@ public final class PartitionCleaner {
    * last stable offset. Reports NONE once that is durable.
    */
   public void deleteRecords(long endOffset, Consumer<ErrorCode> callback) {
-    partition.requestBudget.admitRequest(
-        callback,
-        admitted -> {
-          // With the markers first, no later leader has a last stable offset below its log start
-          // offset.
-          leader.flushMarkers();
-          appendEntry(
-              index -> new ControlEntry.DeleteRecords(endOffset, getTimeMillis()), admitted);
-        });
+    partition.requestBudget.admitRequest(callback, admitted -> appendDeletion(endOffset, admitted));
+  }
+
+  private void appendDeletion(long endOffset, Consumer<ErrorCode> callback) {
+    // With the markers first, no later leader has a last stable offset below its log start offset.
+    leader.flushMarkers();
+    appendEntry(index -> new ControlEntry.DeleteRecords(endOffset, getTimeMillis()), callback);
   }
 
   /**
@@ -86,7 +84,8 @@ public final class PartitionCleaner {
         && !log.hasChunks()
         && partition.getFirstWriteOffset() > log.getStartOffset()
         && pendingEntries.isEmpty()) {
-      deleteRecords(partition.getFirstWriteOffset(), error -> logDeletedSegments());
+      // One entry at a time needs no budget, whose refusal would recurse without end.
+      appendDeletion(partition.getFirstWriteOffset(), error -> logDeletedSegments());
     }
   }
 

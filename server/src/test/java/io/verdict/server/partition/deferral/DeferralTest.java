@@ -388,9 +388,13 @@ class DeferralTest {
     assertThat(fixture.getLeader().getLastStableOffset()).isEqualTo(share + 3);
   }
 
-  /** The limits are a quarter of 40 MiB, and half of the reserve of 371 MiB. */
+  /**
+   * The limits are a quarter of 40 MiB, and half of the reserve of 371 MiB. The latter leaves room
+   * for 36 copies, and each of the four producers may have one more in progress, in both the WAL
+   * and a segment.
+   */
   @ParameterizedTest
-  @CsvSource({"40, 5, 7, 29", "220, 30, 35, 164"})
+  @CsvSource({"40, 5, 7, 29", "220, 30, 40, 177"})
   void copiesTakeABoundedPartOfTheDiskReserveAndResumeWhenSpaceReturns(
       long usableMib, long minCopyCount, long maxCopyCount, long minRemainingMib) {
     commitDeferredTransactionsOnFullDisks(usableMib << 20);

@@ -12,6 +12,7 @@ import io.verdict.server.partition.read.PartitionReader;
 import io.verdict.server.partition.read.PartitionReader.TimestampOffset;
 import io.verdict.server.partition.read.ReadResult;
 import io.verdict.server.raft.Replica;
+import io.verdict.server.runtime.MemoryUse;
 import io.verdict.testkit.simulator.DiskOperation;
 import io.verdict.testkit.simulator.SimulatedDisk;
 import java.time.Duration;
@@ -147,6 +148,21 @@ class RetentionTest {
 
     assertThat(fixture.getLeader().getLogStartOffset()).isEqualTo(startOffset).isPositive();
     assertThat(fixture.readValues()).containsExactly("retained");
+  }
+
+  @Test
+  void advancesTheLogStartOffsetWithoutMemoryForRequests() {
+    BrokerFixture fixture = new BrokerFixture();
+    writeAlternatingOutcomes(fixture, 4);
+    fixture.runForMillis(1_000);
+    fixture.nodes.forEach(
+        node -> node.memoryConfig = node.memoryConfig.withLimit(MemoryUse.WRITES, 1));
+    fixture.restartAllNodes();
+
+    publishTopicSettings(fixture, Map.of("retention.ms", "1000"));
+    fixture.runForMillis(30_000);
+
+    assertThat(fixture.getLeader().getLogStartOffset()).isEqualTo(4);
   }
 
   @Test

@@ -42,7 +42,15 @@ class TailBufferTest {
       byte[] batch = BrokerFixture.createBatch("a", "b");
       var request =
           new WriteRequest(
-              WriteKind.NATIVE, id, 0, 0, TIMEOUT_MILLIS, batch, (error, offset) -> {}, false, true);
+              WriteKind.NATIVE,
+              id,
+              0,
+              0,
+              TIMEOUT_MILLIS,
+              batch,
+              (error, offset) -> {},
+              false,
+              true);
       byte[] payload = WriteEntry.encodeWrite(request, id.sequence(), getNextOffset(), 1);
       expected.applyWrite(new WriteEntry(payload), 1, nowNanos);
       assertThat(tryAddEntry(1, payload, nowNanos)).isTrue();
