@@ -3,8 +3,10 @@ package io.verdict.protocol.message;
 import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.metadata.Impairment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +83,114 @@ public sealed interface RaftMessage extends Message.NodeOnly {
     MISMATCH,
     /** The follower's disk is backlogged or full. */
     BUSY
+  }
+
+  /**
+   * The appends of one iteration, for any number of partitions, from wire version 4 on. Each has no
+   * flags, and consists of commands that, like the previous entry, are of its term.
+   *
+   * @param values those of each append in turn, at the indexes that the constants name
+   * @param payloads those of each append in turn
+   */
+  @Tag(16)
+  record AppendBatch(long[] values, List<byte[]> payloads) implements RaftMessage, MessageBatch {
+    public static final int GROUP_ID = 0;
+    public static final int TERM = 1;
+    public static final int SEQUENCE = 2;
+    public static final int PREVIOUS_INDEX = 3;
+    public static final int COMMIT_INDEX = 4;
+    public static final int ENTRY_COUNT = 5;
+    public static final int VALUE_COUNT = 6;
+
+    public AppendBatch {
+      long remainingCount = payloads.size();
+      for (int start = 0; start < values.length; start += VALUE_COUNT) {
+        long entryCount = values[start + ENTRY_COUNT];
+        if (entryCount <= 0 || entryCount > remainingCount) {
+          throw new IllegalArgumentException(
+              "entryCount=" + entryCount + " is outside 1 to " + remainingCount);
+        }
+        remainingCount -= entryCount;
+      }
+      if (remainingCount != 0) {
+        throw new IllegalArgumentException(remainingCount + " payloads belong to no append");
+      }
+    }
+
+    /** Returns the append whose values begin at {@code start}. */
+    public Append getAppend(int start, int firstPayloadIndex) {
+      long term = values[start + TERM];
+      return new Append(
+          (int) values[start + GROUP_ID],
+          term,
+          values[start + SEQUENCE],
+          values[start + PREVIOUS_INDEX],
+          term,
+          values[start + COMMIT_INDEX],
+          /* respondNow= */ false,
+          /* startsAtBase= */ false,
+          /* usesReserve= */ false,
+          payloads
+              .subList(firstPayloadIndex, firstPayloadIndex + (int) values[start + ENTRY_COUNT])
+              .stream()
+              .map(payload -> new LogEntry(term, LogEntry.Type.COMMAND, payload))
+              .toList());
+    }
+
+    @Override
+    public List<Message> listMessages() {
+      List<Message> messages = new ArrayList<>();
+      int payloadIndex = 0;
+      for (int start = 0; start < values.length; start += VALUE_COUNT) {
+        messages.add(getAppend(start, payloadIndex));
+        payloadIndex += (int) values[start + ENTRY_COUNT];
+      }
+      return messages;
+    }
+  }
+
+  /**
+   * The responses that accept appends of one {@link AppendBatch}.
+   *
+   * @param values those of each response in turn, at the indexes that the constants name
+   */
+  @Tag(17)
+  record AppendBatchResponse(long[] values, long walPosition) implements RaftMessage, MessageBatch {
+    public static final int GROUP_ID = 0;
+    public static final int TERM = 1;
+    public static final int GENERATION = 2;
+    public static final int SEQUENCE = 3;
+    public static final int MATCH_INDEX = 4;
+    public static final int COMMIT_INDEX = 5;
+    public static final int VALUE_COUNT = 6;
+
+    public AppendBatchResponse {
+      if (values.length % VALUE_COUNT != 0) {
+        throw new IllegalArgumentException(
+            values.length + " values are no multiple of " + VALUE_COUNT);
+      }
+    }
+
+    /** Returns the response whose values begin at {@code start}. */
+    public AppendResponse getResponse(int start) {
+      return new AppendResponse(
+          (int) values[start + GROUP_ID],
+          values[start + TERM],
+          values[start + GENERATION],
+          values[start + SEQUENCE],
+          AppendStatus.ACCEPTED,
+          values[start + MATCH_INDEX],
+          /* retryIndex= */ 0,
+          values[start + COMMIT_INDEX],
+          walPosition);
+    }
+
+    @Override
+    public List<Message> listMessages() {
+      return IntStream.range(0, values.length / VALUE_COUNT)
+          .<Message>mapToObj(index -> getResponse(index * VALUE_COUNT))
+          .toList();
+    }
   }
 
   /** Tells a leader that this node has not created the replica yet, or has deleted it. */

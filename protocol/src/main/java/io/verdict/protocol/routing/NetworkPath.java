@@ -151,6 +151,7 @@ final class NetworkPath {
     return message instanceof PositionReport
         || (message instanceof RaftMessage
             && !(message instanceof RaftMessage.AppendResponse)
+            && !(message instanceof RaftMessage.AppendBatchResponse)
             && !(message instanceof RaftMessage.HeartbeatResponse));
   }
 

@@ -20,7 +20,7 @@ public interface GroupLog extends LogReader {
 
   void setTermAndVote(long term, int votedFor);
 
-  /** Returns an index that was applied before the restart; it may lag. */
+  /** Returns an index that was committed before the restart; it may lag. */
   long getRecoveredCommitIndex();
 
   long getLastIndex();
@@ -33,6 +33,9 @@ public interface GroupLog extends LogReader {
    * the last index. Entries from {@code index} on are discarded first.
    */
   void append(long index, LogEntry entry);
+
+  /** Adds the oldest entry that {@link LogStore#stageEntry} has stored for this log. */
+  void addStagedEntry(LogEntry entry);
 
   /**
    * Declares the next entry committed and applied, so that it may move to a segment.
@@ -76,6 +79,9 @@ public interface GroupLog extends LogReader {
   interface Owner {
     /** Returns the state at the applied index, for a checkpoint or the head of a new segment. */
     Snapshot createSnapshot();
+
+    /** Adds all staged entries to the log, so that a checkpoint can replace their WAL records. */
+    default void addStagedEntries() {}
 
     /** Runs {@code onDurable} once state that is kept outside snapshots is durable up to now. */
     void flushExternalState(Runnable onDurable);

@@ -1,5 +1,6 @@
 package io.verdict.server.raft;
 
+import io.verdict.protocol.log.LogEntry;
 import java.util.List;
 import java.util.function.LongConsumer;
 
@@ -21,6 +22,15 @@ public interface LogStore {
    * must not change meanwhile.
    */
   void archiveLog(int groupId, String directory, Runnable onDeleted);
+
+  /**
+   * Makes an entry that follows a log's last one durable with the next sync, without touching that
+   * log in memory. It must be passed to {@link GroupLog#addStagedEntry} before the log next changes
+   * its entries, and at the latest in {@link GroupLog.Owner#addStagedEntries}.
+   *
+   * @param commitIndex an index below {@code index} that is known to be committed
+   */
+  void stageEntry(int groupId, long index, long commitIndex, LogEntry entry);
 
   /**
    * Starts a sync of all changes so far at the end of this iteration. Changes that nobody asks to

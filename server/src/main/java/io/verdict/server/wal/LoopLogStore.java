@@ -2,6 +2,7 @@ package io.verdict.server.wal;
 
 import static io.verdict.protocol.InvariantViolation.check;
 
+import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.raft.GroupLog;
 import io.verdict.server.raft.LogStore;
@@ -101,6 +102,11 @@ final class LoopLogStore implements LogStore {
                   deleteLog(groupId);
                   onDeleted.run();
                 }));
+  }
+
+  @Override
+  public void stageEntry(int groupId, long index, long commitIndex, LogEntry entry) {
+    addRecord(new WalRecord.Append(groupId, index, commitIndex, entry));
   }
 
   @Override

@@ -123,7 +123,7 @@ final class Recovery {
 
     void replayAppend(WalRecord.Append append) throws CorruptStorageException {
       long keptCount = append.index() - base.snapshot().index() - 1;
-      if (keptCount < 0 || keptCount > entries.size() || append.appliedIndex() >= append.index()) {
+      if (keptCount < 0 || keptCount > entries.size() || append.commitIndex() >= append.index()) {
         throw new CorruptStorageException(
             "The WAL appends index %s to group %s, which has %s entries after index %s"
                 .formatted(
@@ -131,7 +131,7 @@ final class Recovery {
       }
       entries.subList((int) keptCount, entries.size()).clear();
       entries.add(append.entry());
-      commitIndex = Math.min(Math.max(commitIndex, append.appliedIndex()), append.index());
+      commitIndex = Math.min(Math.max(commitIndex, append.commitIndex()), append.index());
     }
 
     GroupState createState() {

@@ -159,6 +159,12 @@ final class StoredLog implements GroupLog {
     addEntry(entry);
   }
 
+  @Override
+  public void addStagedEntry(LogEntry entry) {
+    markChanged();
+    addEntry(entry);
+  }
+
   private void discardFrom(long index) {
     long heapBytes = cache.removeFrom(index);
     if (heapBytes > 0) {
@@ -527,7 +533,11 @@ final class StoredLog implements GroupLog {
     }
   }
 
+  /** Returns the state in the last checkpoint, or null if the log has changed since. */
   @Nullable GroupState getCapturedState() {
+    if (owner != null) {
+      owner.addStagedEntries();
+    }
     return capturedState;
   }
 

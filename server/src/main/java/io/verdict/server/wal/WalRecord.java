@@ -93,8 +93,8 @@ sealed interface WalRecord {
     }
   }
 
-  /** Replaces the entries from {@code index} on. It also carries the applied index. */
-  record Append(int groupId, long index, long appliedIndex, LogEntry entry) implements WalRecord {
+  /** Replaces the entries from {@code index} on. It also carries a committed index. */
+  record Append(int groupId, long index, long commitIndex, LogEntry entry) implements WalRecord {
     static final byte TYPE = 5;
 
     @Override
@@ -104,7 +104,7 @@ sealed interface WalRecord {
 
     @Override
     public void encodeTo(ByteBuffer target) {
-      target.put(TYPE).putInt(groupId).putLong(index).putLong(appliedIndex);
+      target.put(TYPE).putInt(groupId).putLong(index).putLong(commitIndex);
       Encoding.putEntry(target, entry);
     }
   }

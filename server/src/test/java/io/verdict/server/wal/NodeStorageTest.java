@@ -60,6 +60,22 @@ final class NodeStorageTest {
   }
 
   @Test
+  void recoversStagedEntriesFromTheWalAndFromACheckpoint() throws IOException {
+    node.restart(StorageConfig.TINY);
+    node.stageEntry();
+    assertThat(node.trySync()).isTrue();
+    node.restart(StorageConfig.TINY);
+    assertThat(node.log.getLastIndex()).isEqualTo(1);
+
+    node.waitForCheckpoint();
+    node.stageEntry();
+    node.store.createLog(StorageFixture.GROUP_ID + 1, StorageFixture.BASE);
+    node.waitForCheckpoint();
+    node.restart(StorageConfig.TINY);
+    assertThat(node.log.getLastIndex()).isEqualTo(2);
+  }
+
+  @Test
   void checkpointCoversChangesThatWriteNoWalRecord() throws IOException {
     node.restart(StorageConfig.TINY);
     node.commitEntries(200);

@@ -33,6 +33,7 @@ final class StorageFixture implements GroupLog.Owner {
   GroupLog log;
   int snapshotCount;
 
+  private final List<LogEntry> stagedEntries = new ArrayList<>();
   private long appliedIndex;
   private long syncedNumber;
 
@@ -45,6 +46,7 @@ final class StorageFixture implements GroupLog.Owner {
   /** Cuts the power of the running process, if any, and starts another. */
   void restart(StorageConfig config) throws IOException {
     disk.crash();
+    stagedEntries.clear();
     process = simulator.startProcess("node", 1);
     process.attachDisk(disk);
     storage = NodeStorage.open(disk, process, process.getLoops(), config);
@@ -60,6 +62,18 @@ final class StorageFixture implements GroupLog.Owner {
     for (int appended = 0; appended < count; appended++) {
       log.append(log.getLastIndex() + 1, createEntry(log.getLastIndex() + 1));
     }
+  }
+
+  void stageEntry() {
+    long index = log.getLastIndex() + stagedEntries.size() + 1;
+    stagedEntries.add(createEntry(index));
+    store.stageEntry(GROUP_ID, index, appliedIndex, createEntry(index));
+  }
+
+  @Override
+  public void addStagedEntries() {
+    stagedEntries.forEach(log::addStagedEntry);
+    stagedEntries.clear();
   }
 
   /** Applies all entries; the entry at index n holds offset n - 1 and timestamp 10 n. */

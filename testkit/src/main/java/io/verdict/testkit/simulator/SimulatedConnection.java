@@ -78,13 +78,18 @@ final class SimulatedConnection implements Connection {
     if (closed) {
       return;
     }
+    simulator
+        .getNetwork()
+        .interceptMessage(getLocalHost(), getRemoteHost(), message)
+        .forEach(sent -> sendFrame(sent.message(), sent.delayNanos()));
+  }
+
+  private void sendFrame(Message message, long extraDelayNanos) {
     byte[] bytes = MessageCodec.INSTANCE.encode(message, Versions.LATEST);
     TransportRules.checkMessageSize(message, bytes.length);
     simulator.addToTrace(Arrays.hashCode(bytes));
     simulator.chargeThread(Costs.getMessageNanos(bytes.length), 0);
-    long extraDelayNanos =
-        simulator.getNetwork().interceptMessage(getLocalHost(), getRemoteHost(), message);
-    if (extraDelayNanos == SimulatedNetwork.Interceptor.DROP) {
+    if (closed || extraDelayNanos == SimulatedNetwork.Interceptor.DROP) {
       return;
     }
     if (unflushedFrames.isEmpty()) {

@@ -1,11 +1,13 @@
 package io.verdict.testkit.simulator;
 
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.MessageBatch;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.ConnectionHandler;
 import java.io.Closeable;
 import java.net.BindException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * the messages back, and delivers them in order once it is unblocked.
  */
 public final class SimulatedNetwork {
-  /** Sees each message when it is sent. */
+  /** Sees each message when it is sent, and in place of a {@link MessageBatch} its parts. */
   @FunctionalInterface
   public interface Interceptor {
     /** Discards the message; only for one that its sender itself may drop. */
@@ -34,6 +36,8 @@ public final class SimulatedNetwork {
   }
 
   record Listener(SimulatedProcess process, IntFunction<ConnectionHandler> handlerForLoop) {}
+
+  record InterceptedMessage(Message message, long delayNanos) {}
 
   private record Link(String sourceHost, String targetHost) {}
 
@@ -184,14 +188,26 @@ public final class SimulatedNetwork {
         + sendDelayNanosByHost.getOrDefault(sourceHost, 0L);
   }
 
-  /** Calls the interceptor, whose instructions are not the sender's. */
-  long interceptMessage(String sourceHost, String targetHost, Message message) {
+  /**
+   * Calls the interceptor, whose instructions are not the sender's. A batch stays whole unless one
+   * of its parts is dropped.
+   */
+  List<InterceptedMessage> interceptMessage(String sourceHost, String targetHost, Message message) {
     long startCount = InstructionCounter.count;
-    long delayNanos = interceptor.interceptMessage(sourceHost, targetHost, message);
+    List<InterceptedMessage> parts = new ArrayList<>();
+    long maxDelayNanos = 0;
+    boolean dropsPart = false;
+    for (Message part :
+        message instanceof MessageBatch batch ? batch.listMessages() : List.of(message)) {
+      long delayNanos = interceptor.interceptMessage(sourceHost, targetHost, part);
+      parts.add(new InterceptedMessage(part, delayNanos));
+      maxDelayNanos = Math.max(maxDelayNanos, delayNanos);
+      dropsPart |= delayNanos == Interceptor.DROP;
+    }
     if (simulator.currentThread != null) {
       simulator.currentThread.exemptInstructions(InstructionCounter.count - startCount);
     }
-    return delayNanos;
+    return dropsPart ? parts : List.of(new InterceptedMessage(message, maxDelayNanos));
   }
 
   void collectHandlers(SimulatedProcess process, List<Object> handlers) {

@@ -3,16 +3,16 @@ package io.verdict.server.raft.core;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.message.RaftMessage.Append;
+import io.verdict.protocol.message.RaftMessage.AppendBatchResponse;
 import io.verdict.protocol.message.RaftMessage.AppendResponse;
 import io.verdict.protocol.message.RaftMessage.AppendStatus;
 import io.verdict.protocol.net.Connection;
 import io.verdict.server.raft.context.LogContext;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A replica's role as the follower of one term's leader. */
 final class Follower implements Role {
-  private static final long APPLY_INTERVAL_NANOS = 2 * RaftHost.POLL_INTERVAL_NANOS;
-  private static final int APPLY_BATCH_BYTES = 32 << 10;
 
   /** Enough for a new leader's first entry or for markers, without which readers would wait. */
   private static final int MAX_UNCHECKED_APPEND_BYTES = 16 << 10;
@@ -21,6 +21,13 @@ final class Follower implements Role {
   private final RaftReplica replica;
   private final ReplicaLog log;
   private final int leaderId;
+
+  // Copies for staging, which must not touch the replica's other objects.
+  private final int groupId;
+  private final long term;
+  private final long generation;
+  private long appliedIndex;
+
   private Connection connection;
   private long sequence;
 
@@ -28,8 +35,22 @@ final class Follower implements Role {
   private long matchIndex;
 
   private long acknowledgedIndex;
-  private long lastApplyNanos;
-  private int receivedBytesSinceApply;
+
+  /**
+   * Whether the log and its staged entries end at {@link #matchIndex}, and nothing else changes
+   * them.
+   */
+  private boolean canStage;
+
+  private boolean isClosed;
+  private long leaderCommitIndex;
+  private @Nullable StagedEntry lastStagedEntry;
+
+  // These describe the follower's element of BatchReceiver's queue; stagedBytes is 0 without one.
+  long firstStagedNanos;
+  long stagedBytes;
+
+  private record StagedEntry(LogEntry entry, @Nullable StagedEntry previous) {}
 
   Follower(RaftHost host, RaftReplica replica, int leaderId, Connection connection) {
     this.host = host;
@@ -37,6 +58,15 @@ final class Follower implements Role {
     this.log = replica.getReplicaLog();
     this.leaderId = leaderId;
     this.connection = connection;
+    groupId = replica.getGroupId();
+    term = replica.getTerm();
+    generation = log.getGeneration();
+  }
+
+  void close() {
+    addStagedEntries();
+    canStage = false;
+    isClosed = true;
   }
 
   int getLeaderId() {
@@ -47,10 +77,83 @@ final class Follower implements Role {
     return connection;
   }
 
+  /** Accepts an append if its entries can be staged. Otherwise it needs {@link #handleAppend}. */
+  boolean startStaging(
+      Connection source,
+      long appendTerm,
+      long appendSequence,
+      long previousIndex,
+      long commitIndex) {
+    if (!canStage
+        || appendTerm != term
+        || previousIndex != matchIndex
+        || appendSequence <= sequence
+        || !source.equals(connection)) {
+      return false;
+    }
+    sequence = appendSequence;
+    leaderCommitIndex = commitIndex;
+    return true;
+  }
+
+  void stageEntry(LogEntry entry) {
+    lastStagedEntry = new StagedEntry(entry, lastStagedEntry);
+    matchIndex++;
+  }
+
+  /**
+   * Writes the values of an {@link AppendBatchResponse} for staged entries that are now synced.
+   * Returns false if the role has ended, or if a later append on another connection answers them.
+   */
+  boolean writeResponse(Connection source, long syncedIndex, long[] values, int start) {
+    if (isClosed || !source.equals(connection)) {
+      return false;
+    }
+    acknowledgedIndex = Math.max(acknowledgedIndex, syncedIndex);
+    values[start + AppendBatchResponse.GROUP_ID] = groupId;
+    values[start + AppendBatchResponse.TERM] = term;
+    values[start + AppendBatchResponse.GENERATION] = generation;
+    values[start + AppendBatchResponse.SEQUENCE] = sequence;
+    values[start + AppendBatchResponse.MATCH_INDEX] = acknowledgedIndex;
+    values[start + AppendBatchResponse.COMMIT_INDEX] = appliedIndex;
+    return true;
+  }
+
+  /** Adds the staged entries to the log. It does not call the state machine. */
+  void addStagedEntries() {
+    if (lastStagedEntry == null) {
+      return;
+    }
+    LogEntry[] entries = new LogEntry[(int) (matchIndex - log.getLastIndex())];
+    int count = entries.length;
+    for (StagedEntry staged = lastStagedEntry; staged != null; staged = staged.previous()) {
+      entries[--count] = staged.entry();
+    }
+    lastStagedEntry = null;
+    log.addStagedEntries(entries, acknowledgedIndex);
+    if (acknowledgedIndex < matchIndex) {
+      host.scheduleFlush(replica);
+    }
+  }
+
+  void applyStagedEntries() {
+    if (!isClosed) {
+      addStagedEntries();
+      applyEntries(Math.min(leaderCommitIndex, matchIndex));
+    }
+  }
+
+  private void applyEntries(long commitIndex) {
+    log.commitEntries(commitIndex);
+    appliedIndex = log.getCommitIndex();
+  }
+
+  /** Requires that no entries are staged. */
   void handleAppend(Connection source, Append append) {
     if (append.sequence() <= sequence) {
       return; // It was overtaken by an append on a newer connection.
     }
+    canStage = false;
     boolean isFirstAppend = sequence == 0;
     sequence = append.sequence();
     if (isFirstAppend || !source.equals(connection)) {
@@ -74,9 +177,8 @@ final class Follower implements Role {
     List<LogEntry> entries = busy ? List.of() : append.entries();
     log.mergeEntries(previousIndex, entries);
     matchIndex = Math.max(matchIndex, previousIndex + entries.size());
-    if (isApplyDue(entries)) {
-      log.commitEntries(findApplicableIndex(append.commitIndex()));
-    }
+    canStage = matchIndex == log.getLastIndex();
+    applyEntries(findApplicableIndex(append.commitIndex()));
     if (replica.isClosed()) {
       return;
     }
@@ -95,9 +197,9 @@ final class Follower implements Role {
    * A recovery of the metadata log may undo the last command before its term. So a follower that
    * catches up applies, and publishes, a command of an earlier term only with the next command.
    */
-  private long findApplicableIndex(long leaderCommitIndex) {
-    if (leaderCommitIndex <= matchIndex || replica.getGroupId() != GroupIds.METADATA) {
-      return Math.min(leaderCommitIndex, matchIndex);
+  private long findApplicableIndex(long commitIndex) {
+    if (commitIndex <= matchIndex || groupId != GroupIds.METADATA) {
+      return Math.min(commitIndex, matchIndex);
     }
     long commandIndex = log.findLastUnappliedIndex(LogEntry.Type.COMMAND, matchIndex);
     return commandIndex > 0 && log.getTerm(commandIndex) < replica.getTerm()
@@ -123,24 +225,6 @@ final class Follower implements Role {
   }
 
   /**
-   * Nothing reads a partition's follower, so it applies its entries in batches, which share their
-   * cache misses. When the writes stop, the leader sends the last commit index in an empty append.
-   */
-  private boolean isApplyDue(List<LogEntry> entries) {
-    long nowNanos = connection.getLastReceiveNanos();
-    receivedBytesSinceApply += LogContext.getSizeBytes(entries);
-    if (GroupIds.isPartition(replica.getGroupId())
-        && !entries.isEmpty()
-        && receivedBytesSinceApply < APPLY_BATCH_BYTES
-        && nowNanos - lastApplyNanos < APPLY_INTERVAL_NANOS) {
-      return false;
-    }
-    lastApplyNanos = nowNanos;
-    receivedBytesSinceApply = 0;
-    return true;
-  }
-
-  /**
    * Skips the conflicting entry's whole term, so that a probe is needed per term, not per entry.
    */
   private long findRetryIndex(long rejectedIndex) {
@@ -162,12 +246,12 @@ final class Follower implements Role {
   }
 
   private void sendResponse(AppendStatus status, long retryIndex) {
-    acknowledgedIndex = Math.min(matchIndex, log.getSyncedIndex());
+    acknowledgedIndex = Math.max(acknowledgedIndex, Math.min(matchIndex, log.getSyncedIndex()));
     connection.send(
         new AppendResponse(
-            replica.getGroupId(),
-            replica.getTerm(),
-            log.getGeneration(),
+            groupId,
+            term,
+            generation,
             sequence,
             status,
             acknowledgedIndex,

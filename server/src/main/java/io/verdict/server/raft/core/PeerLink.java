@@ -1,11 +1,14 @@
 package io.verdict.server.raft.core;
 
+import io.verdict.protocol.message.RaftMessage.Append;
 import io.verdict.protocol.message.RaftMessage.Heartbeat;
 import io.verdict.protocol.message.RaftMessage.HeartbeatResponse;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.Versions;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The liveness and flow control of one connection, shared by all groups that replicate over it. */
 public final class PeerLink {
@@ -14,6 +17,10 @@ public final class PeerLink {
   private final RaftHost host;
   private final Set<Replicator> replicators = new LinkedHashSet<>();
   private final Set<Replicator> blockedReplicators = new LinkedHashSet<>();
+
+  /** Null if the peer's release has no batches. */
+  private final @Nullable AppendBatcher batcher;
+
   private long inFlightBytes;
   private long witnessedPosition;
 
@@ -30,12 +37,27 @@ public final class PeerLink {
   PeerLink(RaftHost host, Connection connection) {
     this.host = host;
     this.connection = connection;
+    batcher =
+        connection.supportsVersion(Versions.V4)
+            ? new AppendBatcher(host.getLoop(), connection)
+            : null;
     lastResponseNanos = host.getNowNanos();
     healthySinceNanos = lastResponseNanos;
   }
 
   public Connection getConnection() {
     return connection;
+  }
+
+  @Nullable AppendBatcher getBatcher() {
+    return batcher;
+  }
+
+  void sendAppend(Append append) {
+    if (batcher != null) {
+      batcher.sendBatch();
+    }
+    connection.send(append);
   }
 
   boolean isAlive() {

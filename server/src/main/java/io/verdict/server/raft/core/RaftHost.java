@@ -8,6 +8,8 @@ import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.HealthMessage.LedGroup;
 import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.message.RaftMessage.Append;
+import io.verdict.protocol.message.RaftMessage.AppendBatch;
+import io.verdict.protocol.message.RaftMessage.AppendBatchResponse;
 import io.verdict.protocol.message.RaftMessage.GroupMessage;
 import io.verdict.protocol.message.RaftMessage.Heartbeat;
 import io.verdict.protocol.message.RaftMessage.HeartbeatResponse;
@@ -63,6 +65,7 @@ public final class RaftHost implements ReplicaHost, HealthContext {
   private final CatchUpThrottle throttle;
   private final PeerMonitor peerMonitor;
   private final SharedConnections sharedConnections;
+  private final BatchReceiver batchReceiver;
   private final Map<Integer, GroupLog> unopenedLogs = new TreeMap<>();
   private final Int2ObjectHashMap<RaftReplica> replicas = new Int2ObjectHashMap<>();
   private final List<RaftReplica> electedReplicas = new ArrayList<>();
@@ -82,7 +85,7 @@ public final class RaftHost implements ReplicaHost, HealthContext {
   private long electionCount;
   private long uncommittedBytes;
 
-  private record SyncWaiter(long syncNumber, RaftReplica replica, Runnable action) {}
+  private record SyncWaiter(long syncNumber, @Nullable RaftReplica replica, Runnable action) {}
 
   /** Must be called on the context's event loop. */
   public RaftHost(
@@ -95,6 +98,7 @@ public final class RaftHost implements ReplicaHost, HealthContext {
     throttle = new CatchUpThrottle(context.loop(), config.catchUpBytesPerSecond());
     peerMonitor = new PeerMonitor(this);
     sharedConnections = new SharedConnections(getNodeId());
+    batchReceiver = new BatchReceiver(this);
     store.getLogs().forEach(log -> unopenedLogs.put(log.getGroupId(), log));
     store.setSyncListener(this::completeSyncs);
     context.dispatcher().register(RaftMessage.class, this::handleMessage);
@@ -280,12 +284,12 @@ public final class RaftHost implements ReplicaHost, HealthContext {
 
   private void handleMessage(Connection connection, RaftMessage message) {
     if (message instanceof GroupMessage groupMessage) {
-      RaftReplica replica = replicas.get(groupMessage.groupId());
-      if (replica != null) {
-        int senderId = requireNonNull(connection.getPeer().node()).nodeId();
-        replica.handleMessage(connection, senderId, groupMessage);
-      } else if (message instanceof Append append) {
-        connection.send(new ReplicaMissing(append.groupId(), append.term()));
+      handleGroupMessage(connection, groupMessage);
+    } else if (message instanceof AppendBatch batch) {
+      batchReceiver.handleBatch(connection, batch);
+    } else if (message instanceof AppendBatchResponse batch) {
+      for (int start = 0; start < batch.values().length; start += AppendBatchResponse.VALUE_COUNT) {
+        handleGroupMessage(connection, batch.getResponse(start));
       }
     } else if (message instanceof RetainLog request) {
       RaftReplica replica = replicas.get(request.groupId());
@@ -304,6 +308,16 @@ public final class RaftHost implements ReplicaHost, HealthContext {
       if (link != null) {
         link.handleHeartbeatResponse(response);
       }
+    }
+  }
+
+  void handleGroupMessage(Connection connection, GroupMessage message) {
+    RaftReplica replica = replicas.get(message.groupId());
+    if (replica != null) {
+      int senderId = requireNonNull(connection.getPeer().node()).nodeId();
+      replica.handleMessage(connection, senderId, message);
+    } else if (message instanceof Append append) {
+      connection.send(new ReplicaMissing(append.groupId(), append.term()));
     }
   }
 
@@ -341,6 +355,7 @@ public final class RaftHost implements ReplicaHost, HealthContext {
       }
       link.poll(nowNanos);
     }
+    batchReceiver.applyDueEntries(nowNanos);
     pollReplicas();
   }
 
@@ -384,8 +399,12 @@ public final class RaftHost implements ReplicaHost, HealthContext {
     flushScheduled = false;
   }
 
+  void runAfterSync(Runnable action) {
+    runAfterSync(null, action);
+  }
+
   /** Runs {@code action} once all changes so far are durable, unless the replica is deleted. */
-  void runAfterSync(RaftReplica replica, Runnable action) {
+  void runAfterSync(@Nullable RaftReplica replica, Runnable action) {
     long syncNumber = store.requestSync();
     syncWaiters.add(new SyncWaiter(syncNumber, replica, action));
     if (syncNumber <= completedSyncNumber) {
@@ -397,7 +416,7 @@ public final class RaftHost implements ReplicaHost, HealthContext {
     completedSyncNumber = syncNumber;
     while (!syncWaiters.isEmpty() && syncWaiters.element().syncNumber() <= syncNumber) {
       SyncWaiter waiter = syncWaiters.remove();
-      if (!waiter.replica().isClosed()) {
+      if (waiter.replica() == null || !waiter.replica().isClosed()) {
         waiter.action().run();
       }
     }
@@ -488,6 +507,10 @@ public final class RaftHost implements ReplicaHost, HealthContext {
   @Override
   public RaftConfig getConfig() {
     return config;
+  }
+
+  BatchReceiver getBatchReceiver() {
+    return batchReceiver;
   }
 
   CatchUpThrottle getThrottle() {

@@ -145,6 +145,7 @@ public final class RaftReplica implements ReplicaContext {
   }
 
   void handleMessage(Connection connection, int senderId, GroupMessage message) {
+    addStagedEntries();
     if (message.term() > getTerm() && !(message instanceof Vote vote && vote.preVote())) {
       startTerm(message.term(), NO_NODE);
     }
@@ -185,7 +186,9 @@ public final class RaftReplica implements ReplicaContext {
 
   private Follower followLeader(Connection connection, int leaderId) {
     if (role instanceof Role.Leaderless) {
-      role = new Follower(host, this, leaderId, connection);
+      Follower follower = new Follower(host, this, leaderId, connection);
+      role = follower;
+      host.getBatchReceiver().addFollower(groupId, follower);
     }
     InvariantViolation.check(
         role instanceof Follower follower && follower.getLeaderId() == leaderId,
@@ -238,6 +241,10 @@ public final class RaftReplica implements ReplicaContext {
   }
 
   private void endRole() {
+    if (role instanceof Follower follower) {
+      follower.close();
+      host.getBatchReceiver().removeFollower(groupId);
+    }
     stopLeading();
     role = Role.Leaderless.INSTANCE;
   }
@@ -465,6 +472,7 @@ public final class RaftReplica implements ReplicaContext {
 
   @Override
   public long getLastIndex() {
+    addStagedEntries();
     return storage.getLastIndex();
   }
 
@@ -551,6 +559,13 @@ public final class RaftReplica implements ReplicaContext {
   @Override
   public Snapshot createSnapshot() {
     return getReplicaLog().createSnapshot();
+  }
+
+  @Override
+  public void addStagedEntries() {
+    if (role instanceof Follower follower) {
+      follower.addStagedEntries();
+    }
   }
 
   @Override

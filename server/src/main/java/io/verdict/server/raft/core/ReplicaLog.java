@@ -189,6 +189,16 @@ public final class ReplicaLog implements LogContext {
     }
   }
 
+  /** Adds commands that are already in the WAL, and synced up to {@code durableIndex}. */
+  void addStagedEntries(LogEntry[] entries, long durableIndex) {
+    for (LogEntry entry : entries) {
+      appendedBytes += LogContext.getSizeBytes(entry);
+      storage.addStagedEntry(entry);
+    }
+    syncedIndex = Math.max(syncedIndex, durableIndex);
+    syncRequestedIndex = Math.max(syncRequestedIndex, durableIndex);
+  }
+
   /** Returns the size of the entries that this process has appended. */
   public long getAppendedBytes() {
     return appendedBytes;
@@ -240,7 +250,7 @@ public final class ReplicaLog implements LogContext {
         replica,
         () -> {
           if (truncationCount == expectedTruncationCount) {
-            syncedIndex = lastIndex;
+            syncedIndex = Math.max(syncedIndex, lastIndex);
             replica.onEntriesSynced();
           }
         });

@@ -230,28 +230,56 @@ public final class Replicator {
     long previousIndex = nextIndex - 1;
     sentCommitIndex = log.getCommitIndex();
     sentSequence = leader.allocateSequence();
-    currentLink
-        .getConnection()
-        .send(
-            new Append(
-                replica.getGroupId(),
-                replica.getTerm(),
-                sentSequence,
-                previousIndex,
-                log.getTerm(previousIndex),
-                sentCommitIndex,
-                respondNow,
-                previousIndex == log.getBaseIndex(),
-                usesReserve,
-                entries));
+    int sizeBytes = LogContext.getSizeBytes(entries);
+    boolean startsAtBase = previousIndex == log.getBaseIndex();
+    AppendBatcher batcher = currentLink.getBatcher();
+    if (batcher != null
+        && !respondNow
+        && !startsAtBase
+        && !usesReserve
+        && fitsBatch(entries, sizeBytes)) {
+      batcher.addAppend(
+          replica.getGroupId(),
+          replica.getTerm(),
+          sentSequence,
+          previousIndex,
+          sentCommitIndex,
+          entries,
+          sizeBytes);
+    } else {
+      currentLink.sendAppend(
+          new Append(
+              replica.getGroupId(),
+              replica.getTerm(),
+              sentSequence,
+              previousIndex,
+              log.getTerm(previousIndex),
+              sentCommitIndex,
+              respondNow,
+              startsAtBase,
+              usesReserve,
+              entries));
+    }
     if (!entries.isEmpty()) {
-      int sizeBytes = LogContext.getSizeBytes(entries);
       nextIndex += entries.size();
       inFlightAppends.addLong(nextIndex - 1);
       inFlightAppends.addLong(sizeBytes);
       inFlightBytes += sizeBytes;
       currentLink.addInFlightBytes(sizeBytes);
     }
+  }
+
+  /** An elected group is never batched, since its followers must apply entries at once. */
+  private boolean fitsBatch(List<LogEntry> entries, int sizeBytes) {
+    for (int i = 0; i < entries.size(); i++) {
+      if (entries.get(i).type() != LogEntry.Type.COMMAND) {
+        return false;
+      }
+    }
+    return !entries.isEmpty()
+        && sizeBytes <= AppendBatcher.MAX_APPEND_BYTES
+        && nextIndex > leader.getTermStartIndex()
+        && GroupIds.isPartition(replica.getGroupId());
   }
 
   void handleResponse(Connection connection, AppendResponse response) {

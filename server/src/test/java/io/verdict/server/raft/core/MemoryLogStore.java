@@ -78,6 +78,13 @@ final class MemoryLogStore implements LogStore {
   }
 
   @Override
+  public void stageEntry(int groupId, long index, long commitIndex, LogEntry entry) {
+    Log log = logs.get(groupId);
+    assertThat(index).isEqualTo(log.getLastIndex() + ++log.stagedCount);
+    disk.addChange(durableLogs -> durableLogs.get(groupId).entries.add(entry));
+  }
+
+  @Override
   public long requestSync() {
     if (!syncRequested) {
       syncRequested = true;
@@ -157,6 +164,7 @@ final class MemoryLogStore implements LogStore {
     private final StoredLog stored;
     private Owner owner;
     private long appliedIndex;
+    private int stagedCount;
     private long corruptFirstIndex;
     private long corruptLastIndex = -1;
     int maxRepairBytes;
@@ -241,6 +249,7 @@ final class MemoryLogStore implements LogStore {
 
     @Override
     public void append(long index, LogEntry entry) {
+      assertThat(stagedCount).isZero();
       InvariantViolation.check(index > appliedIndex, "Truncation of applied index=%d", index);
       checker.checkLogMatching(groupId, index, getTerm(index - 1), entry);
       applyChange(
@@ -248,6 +257,13 @@ final class MemoryLogStore implements LogStore {
             log.entries.subList(log.getListIndex(index), log.entries.size()).clear();
             log.entries.add(entry);
           });
+    }
+
+    @Override
+    public void addStagedEntry(LogEntry entry) {
+      assertThat(stagedCount--).isPositive();
+      checker.checkLogMatching(groupId, getLastIndex() + 1, getTerm(getLastIndex()), entry);
+      stored.entries.add(entry);
     }
 
     @Override
@@ -261,6 +277,7 @@ final class MemoryLogStore implements LogStore {
 
     @Override
     public void installSnapshot(Snapshot snapshot) {
+      assertThat(stagedCount).isZero();
       InvariantViolation.check(snapshot.index() > appliedIndex, "Snapshot is not ahead");
       appliedIndex = snapshot.index();
       applyChange(

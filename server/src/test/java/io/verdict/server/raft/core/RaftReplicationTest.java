@@ -94,6 +94,52 @@ class RaftReplicationTest {
   }
 
   @Test
+  void sendsOneBatchEachWayForAllGroups() {
+    cluster = new RaftTestCluster(1, 3, RaftConfig.DEFAULT);
+    List<Replica> leaders = new ArrayList<>();
+    for (int groupId = PARTITION; groupId < PARTITION + 20; groupId++) {
+      cluster.foundGroup(groupId, 0, 1, 2);
+      leaders.add(cluster.appointLeader(groupId, 0, 1));
+    }
+    cluster.runForMillis(1000);
+
+    leaders.forEach(leader -> leader.appendEntry(cluster.createCommand()));
+    cluster.runForMillis(20);
+
+    assertThat(leaders).allMatch(leader -> leader.getAppliedIndex() == leader.getLastIndex());
+    assertThat(cluster.nodes.stream().map(node -> node.batchCount)).containsExactly(2, 1, 1);
+  }
+
+  @Test
+  void appointeeAdoptsEntriesThatAFollowerHasOnlyStaged() {
+    Replica leader = startPartition(RaftConfig.DEFAULT);
+    cluster.isolateNode(2);
+    cluster.commitCommands(leader, 3);
+    long committedIndex = leader.getAppliedIndex();
+    assertThat(cluster.getNode(1).store.getLog(PARTITION).getLastIndex())
+        .isLessThan(committedIndex);
+    cluster.isolateNode(0);
+
+    Replica successor = cluster.appointLeader(PARTITION, 2, 2);
+
+    assertThat(successor.getMaxEntryTerm(committedIndex)).isEqualTo(1);
+  }
+
+  @Test
+  void followerAppliesStagedEntriesWhileWritesContinue() {
+    Replica leader = startPartition(RaftConfig.DEFAULT);
+    cluster.commitCommands(leader, 1);
+    long index = leader.getAppliedIndex();
+
+    for (int i = 0; i < 30; i++) {
+      cluster.commitCommands(leader, 1);
+      cluster.runForMillis(10);
+    }
+
+    assertThat(cluster.getReplica(1, PARTITION).getAppliedIndex()).isGreaterThan(index);
+  }
+
+  @Test
   void lazyEntryRidesOnTheNextEntryOrIsSentWithin250Millis() {
     Replica leader = startPartition(RaftConfig.DEFAULT);
     long syncCount = cluster.getNode(0).store.getSyncCount();

@@ -33,7 +33,7 @@ final class RaftTestCluster {
   MessageFilter filter = DROP_NOTHING;
   private long nextCommand;
 
-  /** Sees each message when it arrives. */
+  /** Sees each message when it arrives, and in place of a batch its parts. */
   @FunctionalInterface
   interface MessageFilter {
     boolean dropsMessage(int sourceId, int targetId, Message message);

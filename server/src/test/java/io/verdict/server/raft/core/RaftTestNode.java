@@ -7,6 +7,7 @@ import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.MessageBatch;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
@@ -43,6 +44,9 @@ final class RaftTestNode {
   SimulatedProcess process;
   MemoryLogStore store;
   RaftHost host;
+
+  /** The number of batches that have arrived whole. */
+  int batchCount;
 
   RaftTestNode(RaftTestCluster cluster, int nodeId) {
     this.cluster = cluster;
@@ -155,7 +159,17 @@ final class RaftTestNode {
 
     @Override
     public void onMessage(Connection connection, Message message) {
-      if (!cluster.filter.dropsMessage(connection.getPeer().node().nodeId(), nodeId, message)) {
+      int sourceId = connection.getPeer().node().nodeId();
+      List<Message> parts =
+          message instanceof MessageBatch batch ? batch.listMessages() : List.of(message);
+      List<Message> keptParts =
+          parts.stream()
+              .filter(part -> !cluster.filter.dropsMessage(sourceId, nodeId, part))
+              .toList();
+      if (keptParts.size() < parts.size()) {
+        keptParts.forEach(part -> dispatcher.onMessage(connection, part));
+      } else {
+        batchCount += message instanceof MessageBatch ? 1 : 0;
         dispatcher.onMessage(connection, message);
       }
     }
