@@ -10,6 +10,9 @@ public interface Worker {
   /** Queues {@code task}. May be called from any thread. */
   void submit(Task task);
 
+  /** Delays the next task by about {@code nanos}, to save work. Only a task may call it. */
+  default void pauseFor(long nanos) {}
+
   /** Blocking work. */
   @FunctionalInterface
   interface Task {

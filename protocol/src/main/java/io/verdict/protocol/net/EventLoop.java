@@ -38,6 +38,14 @@ public interface EventLoop extends Clock, Executor {
 
   RandomGenerator getRandom();
 
+  /**
+   * Returns the minimum interval between iterations, which is 0 unless the loop is busy. It must be
+   * called on the loop.
+   */
+  default long getPacingIntervalNanos() {
+    return 0;
+  }
+
   /** Returns the CPU time that this loop has used. It must be called on the loop. */
   default long getCpuNanos() {
     return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();

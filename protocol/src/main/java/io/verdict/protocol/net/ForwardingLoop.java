@@ -36,6 +36,11 @@ public abstract class ForwardingLoop<L extends EventLoop> implements EventLoop {
   }
 
   @Override
+  public long getPacingIntervalNanos() {
+    return loop.getPacingIntervalNanos();
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return loop.getRandom();
   }

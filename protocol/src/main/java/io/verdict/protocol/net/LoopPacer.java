@@ -43,6 +43,10 @@ public final class LoopPacer {
     this.maxIntervalNanos = maxIntervalNanos;
   }
 
+  public long getIntervalNanos() {
+    return intervalNanos;
+  }
+
   /** Returns how long to wait after an iteration. A wait of 1 ns only samples the wake-up delay. */
   public long getWaitNanos(long iterationNanos) {
     return Math.max(intervalNanos - iterationNanos, isBusy && windowDelayCount == 0 ? 1 : 0);

@@ -106,6 +106,11 @@ public final class NettyLoop implements EventLoop {
   }
 
   @Override
+  public long getPacingIntervalNanos() {
+    return pacer.getIntervalNanos();
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return random;
   }

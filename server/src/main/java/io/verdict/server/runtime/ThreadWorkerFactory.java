@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** Gives each worker a daemon thread. Submitters bound the number of tasks that they queue. */
@@ -63,6 +64,11 @@ public final class ThreadWorkerFactory implements Worker.Factory, AutoCloseable 
     @Override
     public void submit(Task task) {
       tasks.add(task);
+    }
+
+    @Override
+    public void pauseFor(long nanos) {
+      LockSupport.parkNanos(nanos);
     }
 
     private void runTasks() {

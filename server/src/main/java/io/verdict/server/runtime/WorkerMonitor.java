@@ -57,6 +57,11 @@ public final class WorkerMonitor implements Worker.Factory {
           });
     }
 
+    @Override
+    public void pauseFor(long nanos) {
+      worker.pauseFor(nanos);
+    }
+
     private synchronized void recordSubmission() {
       if (pendingTaskCount++ == 0) {
         progressNanos = clock.getActiveNanos();

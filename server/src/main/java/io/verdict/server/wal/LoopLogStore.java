@@ -207,7 +207,8 @@ final class LoopLogStore implements LogStore {
 
   private void endIteration() {
     syncRequested = false;
-    long endPosition = walWriter.queueBatch(batch, batchBytes, walListener);
+    long endPosition =
+        walWriter.queueBatch(batch, batchBytes, loop.getPacingIntervalNanos(), walListener);
     pendingSyncs.add(
         new PendingSync(nextSyncNumber++, endPosition, batchBytes, loop.getActiveNanos()));
     batch = new ArrayList<>(batch.size());

@@ -31,6 +31,11 @@ final class StorageWorker implements Worker {
     }
   }
 
+  @Override
+  public void pauseFor(long nanos) {
+    worker.pauseFor(nanos);
+  }
+
   boolean isBlocked() {
     return blocked;
   }

@@ -16,6 +16,9 @@ import java.util.function.LongConsumer;
 /**
  * Group commit: the batches that all loops queued during one fsync form the next frame. Frames are
  * written and synced strictly in turn, which {@link WalFile} relies on.
+ *
+ * <p>While the loops are so busy that they pace themselves, the frames are paced too. See
+ * journal/decisions/fsync-spacing.md.
  */
 final class WalWriter {
   /** A frame takes no further batch once it has this size. */
@@ -23,10 +26,14 @@ final class WalWriter {
 
   private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
 
+  private static final long MAX_FRAME_INTERVAL_NANOS = 2_000_000;
+  private static final int LOOP_INTERVALS_PER_FRAME = 4;
+
   /** A WAL position, and a generation before which no record at or after it is stored. */
   record Location(long generation, long position) {}
 
-  private record Batch(List<WalRecord> records, long endPosition, LongConsumer listener) {}
+  private record Batch(
+      List<WalRecord> records, long endPosition, long loopIntervalNanos, LongConsumer listener) {}
 
   private final Worker worker;
   private final WalFilePool filePool;
@@ -66,12 +73,14 @@ final class WalWriter {
   /**
    * Queues {@code records} and returns the position after them.
    *
+   * @param loopIntervalNanos the pacing interval of the calling loop
    * @param listener is given a synced position that covers them, on the worker
    */
-  synchronized long queueBatch(List<WalRecord> records, long sizeBytes, LongConsumer listener) {
+  synchronized long queueBatch(
+      List<WalRecord> records, long sizeBytes, long loopIntervalNanos, LongConsumer listener) {
     long endPosition = queuedPosition + sizeBytes;
     queuedPosition = endPosition;
-    queuedBatches.add(new Batch(records, endPosition, listener));
+    queuedBatches.add(new Batch(records, endPosition, loopIntervalNanos, listener));
     if (!commitScheduled) {
       commitScheduled = true;
       worker.submit(this::commitFrame);
@@ -120,6 +129,7 @@ final class WalWriter {
   }
 
   private void commitFrame() throws IOException {
+    long startNanos = clock.getMonotonicNanos();
     long startPosition = syncedLocation.position();
     // The batches of an attempt that ran out of space are still there.
     if (frameBatches.isEmpty()) {
@@ -130,14 +140,30 @@ final class WalWriter {
       writeAndSyncFrame(startPosition, Math.toIntExact(endPosition - startPosition));
       syncedLocation = new Location(file.getGeneration(), endPosition);
     }
+    long loopIntervalNanos = 0;
     LongConsumer previousListener = null;
     for (Batch batch : frameBatches) {
+      loopIntervalNanos = Math.max(loopIntervalNanos, batch.loopIntervalNanos());
       if (!batch.listener().equals(previousListener)) {
         batch.listener().accept(endPosition);
         previousListener = batch.listener();
       }
     }
     frameBatches.clear();
+    // A full frame shows a backlog, which must not wait.
+    long frameBytes = endPosition - startPosition;
+    if (loopIntervalNanos > 0 && frameBytes > 0 && frameBytes < FRAME_TARGET_BYTES) {
+      long nextFrameNanos =
+          startNanos
+              + Math.min(LOOP_INTERVALS_PER_FRAME * loopIntervalNanos, MAX_FRAME_INTERVAL_NANOS);
+      worker.submit(() -> worker.pauseFor(nextFrameNanos - clock.getMonotonicNanos()));
+      worker.submit(this::continueOrSeal);
+    } else {
+      continueOrSeal();
+    }
+  }
+
+  private void continueOrSeal() throws IOException {
     if (!scheduleNextCommit()) {
       writeSeal();
     }

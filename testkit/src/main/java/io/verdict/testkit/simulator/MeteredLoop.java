@@ -41,6 +41,11 @@ final class MeteredLoop extends SimulatedLoop {
   }
 
   @Override
+  public long getPacingIntervalNanos() {
+    return pacer.getIntervalNanos();
+  }
+
+  @Override
   public long getCpuNanos() {
     return thread.getCpuNanos();
   }

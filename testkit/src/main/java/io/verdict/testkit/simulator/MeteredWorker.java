@@ -50,7 +50,7 @@ final class MeteredWorker extends SimulatedWorker {
     if (hasEnded) {
       removeFirstTask();
     }
-    if (hasTasks() && hasEnded && !process.hasSchedulingFault()) {
+    if (hasTasks() && hasEnded && getRemainingPauseNanos() == 0 && !process.hasSchedulingFault()) {
       startTask();
     } else if (hasTasks()) {
       scheduleNextTask();

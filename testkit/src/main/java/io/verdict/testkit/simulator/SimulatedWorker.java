@@ -25,6 +25,8 @@ sealed class SimulatedWorker implements Worker permits MeteredWorker {
   /** The running task, while it is blocked in a stalled disk operation. */
   private @Nullable SuspendableTask suspendedTask;
 
+  private long pauseEndNanos;
+
   SimulatedWorker(Simulator simulator, SimulatedProcess process, String name) {
     this.name = name;
     this.simulator = simulator;
@@ -42,6 +44,15 @@ sealed class SimulatedWorker implements Worker permits MeteredWorker {
         });
   }
 
+  @Override
+  public void pauseFor(long nanos) {
+    pauseEndNanos = simulator.getNowNanos() + nanos;
+  }
+
+  long getRemainingPauseNanos() {
+    return Math.max(0, pauseEndNanos - simulator.getNowNanos());
+  }
+
   void collectHeapRoots(List<Object> roots) {
     roots.addAll(tasks);
   }
@@ -55,6 +66,7 @@ sealed class SimulatedWorker implements Worker permits MeteredWorker {
         (suspendedTask != null
                 ? STALL_POLL_NANOS
                 : Math.min(process.getRemainingStallNanos(name), STALL_POLL_NANOS))
+            + getRemainingPauseNanos()
             + drawTaskDelayNanos(),
         this::runNextTask);
   }
