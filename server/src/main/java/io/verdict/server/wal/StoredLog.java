@@ -35,6 +35,10 @@ final class StoredLog implements GroupLog {
 
   private boolean isSnapshotInvalid;
   private TermIndex terms;
+
+  /** A copy from {@link #terms}, which saves nearly every entry a cache miss. */
+  private long lastTerm;
+
   private EntryCache cache;
   private LogSegment lastSegment;
   private long baseIndex;
@@ -72,6 +76,7 @@ final class StoredLog implements GroupLog {
     commitIndex = state.commitIndex();
     writtenIndex = snapshot.index();
     terms = new TermIndex(state.terms());
+    lastTerm = terms.getTerm(snapshot.index());
     for (SegmentInfo info : state.segments()) {
       segments.add(new LogSegment(info, null, config.indexIntervalBytes()));
     }
@@ -155,7 +160,11 @@ final class StoredLog implements GroupLog {
         appliedIndex,
         getLastIndex());
     logChange(new WalRecord.Append(groupId, index, appliedIndex, entry));
-    discardFrom(index);
+    if (index <= getLastIndex()) {
+      discardFrom(index);
+      terms.setLastTerm(index, entry.term());
+      lastTerm = entry.term();
+    }
     addEntry(entry);
   }
 
@@ -175,7 +184,10 @@ final class StoredLog implements GroupLog {
 
   private void addEntry(LogEntry entry) {
     cache.addEntry(entry);
-    terms.setLastTerm(cache.getLastIndex(), entry.term());
+    if (entry.term() != lastTerm) {
+      lastTerm = entry.term();
+      terms.setLastTerm(cache.getLastIndex(), lastTerm);
+    }
     int heapBytes = EntryCache.getHeapSize(entry);
     budget.addBytes(heapBytes);
     // The heap size is an upper bound of the size in a segment.

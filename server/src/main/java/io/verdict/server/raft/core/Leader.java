@@ -10,6 +10,7 @@ import io.verdict.server.raft.Membership;
 import io.verdict.server.raft.context.LogContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -31,8 +32,13 @@ public final class Leader implements Role {
   private final RaftHost host;
   private final RaftReplica replica;
   private final ReplicaLog log;
-  private final List<Replicator> replicators = new ArrayList<>();
+
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+
+  // Every write reads these, and each further object would cost it a cache miss.
+  private Replicator[] replicators = {};
+  private int majorityCount;
+  private boolean hasConfirmations;
 
   /** The index of this term's first entry. */
   private final long termStartIndex;
@@ -114,13 +120,13 @@ public final class Leader implements Role {
   }
 
   public List<Replicator> getReplicators() {
-    return replicators;
+    return List.of(replicators);
   }
 
   public @Nullable Replicator findReplicator(int nodeId) {
-    for (int i = 0; i < replicators.size(); i++) {
-      if (replicators.get(i).getNodeId() == nodeId) {
-        return replicators.get(i);
+    for (Replicator replicator : replicators) {
+      if (replicator.getNodeId() == nodeId) {
+        return replicator;
       }
     }
     return null;
@@ -129,19 +135,23 @@ public final class Leader implements Role {
   /** Replicates to exactly the voters and the target nodes. */
   void updateReplicators() {
     List<Integer> peerIds = replica.getPeerIds();
-    for (Replicator replicator : List.copyOf(replicators)) {
-      if (!peerIds.contains(replicator.getNodeId())) {
+    List<Replicator> nextReplicators = new ArrayList<>();
+    for (Replicator replicator : replicators) {
+      if (peerIds.contains(replicator.getNodeId())) {
+        nextReplicators.add(replicator);
+      } else {
         replicator.close();
-        replicators.remove(replicator);
       }
     }
     for (int nodeId : peerIds) {
       if (findReplicator(nodeId) == null) {
         // A follower often lacks the end of the log, and a rejection would cost a round trip.
-        replicators.add(new Replicator(host, replica, this, nodeId, log.getCommitIndex() + 1));
+        nextReplicators.add(new Replicator(host, replica, this, nodeId, log.getCommitIndex() + 1));
       }
     }
-    replicators.forEach(Replicator::updateVoterStatus);
+    replicators = nextReplicators.toArray(Replicator[]::new);
+    nextReplicators.forEach(Replicator::updateVoterStatus);
+    majorityCount = log.getMembership().getMajorityCount();
     voter = log.getMembership().voters().contains(replica.getMember());
     onFollowerIdentityChange();
   }
@@ -166,8 +176,8 @@ public final class Leader implements Role {
     log.syncEntries();
     boolean respondNow = confirmationRequested;
     confirmationRequested = false;
-    for (int i = 0; i < replicators.size(); i++) {
-      replicators.get(i).sendPending(respondNow);
+    for (Replicator replicator : replicators) {
+      replicator.sendPending(respondNow);
     }
     completeConfirmations();
   }
@@ -186,8 +196,8 @@ public final class Leader implements Role {
     // Only an entry of this term commits by being counted.
     long floorIndex = Math.max(log.getCommitIndex(), termStartIndex - 1);
     long index = raiseToMajorityIndex(floorIndex, log.getSyncedIndex());
-    for (int i = 0; i < replicators.size(); i++) {
-      index = raiseToMajorityIndex(index, replicators.get(i).getMatchIndex());
+    for (Replicator replicator : replicators) {
+      index = raiseToMajorityIndex(index, replicator.getMatchIndex());
     }
     if (index > floorIndex) {
       commitStalled = false;
@@ -205,11 +215,10 @@ public final class Leader implements Role {
       return index;
     }
     int voterCount = voter && log.getSyncedIndex() >= candidateIndex ? 1 : 0;
-    for (int i = 0; i < replicators.size(); i++) {
-      Replicator replicator = replicators.get(i);
+    for (Replicator replicator : replicators) {
       voterCount += replicator.isVoter() && replicator.getMatchIndex() >= candidateIndex ? 1 : 0;
     }
-    return voterCount >= log.getMembership().getMajorityCount() ? candidateIndex : index;
+    return voterCount >= majorityCount ? candidateIndex : index;
   }
 
   void onEntryApplied(long index, LogEntry entry) {
@@ -226,11 +235,10 @@ public final class Leader implements Role {
   /** Returns whether this replica and the followers that meet {@code condition} are a majority. */
   private boolean hasMajority(Predicate<Replicator> condition) {
     int voterCount = voter ? 1 : 0;
-    for (int i = 0; i < replicators.size(); i++) {
-      Replicator replicator = replicators.get(i);
+    for (Replicator replicator : replicators) {
       voterCount += replicator.isVoter() && condition.test(replicator) ? 1 : 0;
     }
-    return voterCount >= log.getMembership().getMajorityCount();
+    return voterCount >= majorityCount;
   }
 
   public boolean isInContactWithMajority() {
@@ -260,7 +268,7 @@ public final class Leader implements Role {
               : replicator.isVoter() && replicator.isInContact();
       voterCount += mayVote && !replicator.isDiskFull() ? 1 : 0;
     }
-    return voterCount >= log.getMembership().getMajorityCount();
+    return voterCount >= majorityCount;
   }
 
   /**
@@ -286,24 +294,31 @@ public final class Leader implements Role {
 
   void confirmLeadership(Consumer<Boolean> callback) {
     confirmations.add(new Confirmation(sequence, callback));
+    hasConfirmations = true;
     confirmationRequested = true;
     host.scheduleFlush(replica);
     host.schedulePoll(replica);
   }
 
   private void completeConfirmations() {
-    while (!confirmations.isEmpty()) {
+    while (hasConfirmations) {
       long requestSequence = confirmations.element().sequence();
       if (!hasMajority(replicator -> replicator.getAcknowledgedSequence() > requestSequence)) {
         return;
       }
-      confirmations.remove().callback().accept(true);
+      removeConfirmation().accept(true);
     }
   }
 
+  private Consumer<Boolean> removeConfirmation() {
+    Consumer<Boolean> callback = confirmations.remove().callback();
+    hasConfirmations = !confirmations.isEmpty();
+    return callback;
+  }
+
   private void failConfirmations() {
-    while (!confirmations.isEmpty()) {
-      Consumer<Boolean> callback = confirmations.remove().callback();
+    while (hasConfirmations) {
+      Consumer<Boolean> callback = removeConfirmation();
       host.getLoop().runBeforeFlush(() -> callback.accept(false));
     }
   }
@@ -311,13 +326,13 @@ public final class Leader implements Role {
   /** Does the periodic work. Returns false once the group is idle. */
   boolean poll(long nowNanos) {
     boolean active = false;
-    for (int i = 0; i < replicators.size(); i++) {
-      active |= replicators.get(i).poll(nowNanos);
+    for (Replicator replicator : replicators) {
+      active |= replicator.poll(nowNanos);
     }
     if (membershipMayDiffer && replica.isLeader() && log.isMembershipCommitted()) {
       changeMembership();
     }
-    if (!confirmations.isEmpty()) {
+    if (hasConfirmations) {
       if (!isInContactWithMajority()) {
         failConfirmations();
       }
@@ -367,7 +382,7 @@ public final class Leader implements Role {
   boolean isFullyReplicated() {
     return voter
         && log.isMembershipCommitted()
-        && replicators.stream()
+        && Arrays.stream(replicators)
             .allMatch(replicator -> replicator.isVoter() && isInSync(replicator));
   }
 
@@ -412,8 +427,8 @@ public final class Leader implements Role {
   }
 
   void close() {
-    replicators.forEach(Replicator::close);
-    replicators.clear();
+    getReplicators().forEach(Replicator::close);
+    replicators = new Replicator[0];
     addUncommittedBytes(-uncommittedBytes);
     failConfirmations();
   }

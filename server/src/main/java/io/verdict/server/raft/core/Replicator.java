@@ -30,14 +30,22 @@ public final class Replicator {
   private final Leader leader;
   private final int nodeId;
 
-  /** For each unacknowledged append, its last index and then its size in bytes. */
-  private final LongArrayQueue inFlightAppends = new LongArrayQueue(8, Long.MIN_VALUE);
+  // The oldest unacknowledged append, if inFlightBytes is positive. There is rarely another, and
+  // the queue would cost a cache miss.
+  private long oldestInFlightIndex;
+  private long oldestInFlightBytes;
+
+  /** For each later unacknowledged append, its last index and then its size in bytes. */
+  private final LongArrayQueue laterAppends = new LongArrayQueue(8, Long.MIN_VALUE);
 
   private long inFlightBytes;
   private @Nullable PeerLink link;
 
   /** The identity of the latest response, which {@link #matchIndex} belongs to. */
   private @Nullable Member member;
+
+  /** A copy from {@link #member}, which saves each response a cache miss. */
+  private long generation;
 
   private boolean voter;
 
@@ -144,7 +152,7 @@ public final class Replicator {
   /** Changes to a connection that the follower has begun to share, unless a response is due. */
   void moveToSharedLink() {
     PeerLink previous = link;
-    if (previous == null || acknowledgedSequence < sentSequence || !inFlightAppends.isEmpty()) {
+    if (previous == null || acknowledgedSequence < sentSequence || inFlightBytes > 0) {
       return;
     }
     PeerLink shared = host.getLink(nodeId, replica.getGroupId());
@@ -262,8 +270,13 @@ public final class Replicator {
     }
     if (!entries.isEmpty()) {
       nextIndex += entries.size();
-      inFlightAppends.addLong(nextIndex - 1);
-      inFlightAppends.addLong(sizeBytes);
+      if (inFlightBytes == 0) {
+        oldestInFlightIndex = nextIndex - 1;
+        oldestInFlightBytes = sizeBytes;
+      } else {
+        laterAppends.addLong(nextIndex - 1);
+        laterAppends.addLong(sizeBytes);
+      }
       inFlightBytes += sizeBytes;
       currentLink.addInFlightBytes(sizeBytes);
     }
@@ -288,16 +301,18 @@ public final class Replicator {
       return;
     }
     currentLink.recordResponse(response.walPosition());
-    if (!responsive || member == null || member.generation() != response.generation()) {
+    if (!responsive || member == null || generation != response.generation()) {
       setMember(Member.createFromPeer(connection, response.generation()));
     }
-    InvariantViolation.check(
-        response.matchIndex() <= log.getLastIndex(),
-        "Follower is ahead of its leader: groupId=%d, nodeId=%d, matchIndex=%d, lastIndex=%d",
-        replica.getGroupId(),
-        nodeId,
-        response.matchIndex(),
-        log.getLastIndex());
+    if (response.matchIndex() >= nextIndex) {
+      InvariantViolation.check(
+          response.matchIndex() <= log.getLastIndex(),
+          "Follower is ahead of its leader: groupId=%d, nodeId=%d, matchIndex=%d, lastIndex=%d",
+          replica.getGroupId(),
+          nodeId,
+          response.matchIndex(),
+          log.getLastIndex());
+    }
     responsive = true;
     acknowledgedSequence = Math.max(acknowledgedSequence, response.sequence());
     acknowledgedCommitIndex = response.commitIndex();
@@ -333,6 +348,7 @@ public final class Replicator {
   private void setMember(Member newMember) {
     if (!newMember.equals(member)) {
       member = newMember;
+      generation = newMember.generation();
       matchIndex = 0;
       updateVoterStatus();
       leader.onFollowerIdentityChange();
@@ -367,11 +383,13 @@ public final class Replicator {
   }
 
   private void releaseAppendsThrough(long index) {
-    while (!inFlightAppends.isEmpty() && inFlightAppends.peekLong() <= index) {
-      inFlightAppends.pollLong();
-      long sizeBytes = inFlightAppends.pollLong();
-      inFlightBytes -= sizeBytes;
-      requireNonNull(link).addInFlightBytes(-sizeBytes);
+    while (inFlightBytes > 0 && oldestInFlightIndex <= index) {
+      inFlightBytes -= oldestInFlightBytes;
+      requireNonNull(link).addInFlightBytes(-oldestInFlightBytes);
+      if (inFlightBytes > 0) {
+        oldestInFlightIndex = laterAppends.pollLong();
+        oldestInFlightBytes = laterAppends.pollLong();
+      }
     }
   }
 
