@@ -213,7 +213,10 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
         : awaitOutcome(startKeyedCommit(idempotencyKey, keyCreationTime, records));
   }
 
-  /** The asynchronous form of {@link #commitRecords}. A refusal is an already completed future. */
+  /**
+   * The asynchronous form of {@link #commitRecords}. A refusal is usually an already completed
+   * future.
+   */
   @Override
   public CompletableFuture<Outcome> commitRecordsAsync(
       String idempotencyKey, List<ProducerRecord<K, V>> records) {
@@ -237,13 +240,12 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
    * Begins a transaction without any I/O. It is aborted unless it is committed within {@code
    * transaction.timeout.ms}.
    *
-   * @throws RefusedException at once, if there is no quorum or no free in-flight slot, or if the
-   *     producer is fenced or closed
+   * @throws RefusedException at once, if there is no quorum, credit or free in-flight slot, or if
+   *     the producer is fenced or closed
    */
   @Override
   public Transaction beginTransaction() {
-    return new Transaction(
-        registry.beginTransaction(null, loop.getMonotonicNanos() + transactionTimeoutNanos));
+    return startTransaction(null);
   }
 
   /**
@@ -256,9 +258,7 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
   @Override
   public Transaction beginTransaction(String idempotencyKey) {
     Limits.checkKey("idempotencyKey", idempotencyKey);
-    return new Transaction(
-        registry.beginTransaction(
-            idempotencyKey, loop.getMonotonicNanos() + transactionTimeoutNanos));
+    return startTransaction(idempotencyKey);
   }
 
   /**
@@ -480,7 +480,7 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
 
   /** Refuses before any record is serialized. */
   private @Nullable Unknown findRefusal(String key, @Nullable Instant keyCreationTime) {
-    RefusedException refusal = registry.findRefusal(key);
+    RefusedException refusal = findRefusal(registry.selectShard(key));
     if (refusal == null) {
       return null;
     }
@@ -492,6 +492,26 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
         String.valueOf(refusal.getMessage()));
   }
 
+  private @Nullable RefusedException findRefusal(int shard) {
+    RefusedException refusal = registry.findRefusal(shard);
+    return refusal == null && session.credits.isRefusing(shard)
+        ? TransactionRegistry.CREDIT_REFUSAL
+        : refusal;
+  }
+
+  /** The transaction's partitions are not known yet, so every broker must have credit. */
+  private Transaction startTransaction(@Nullable String key) {
+    RefusedException refusal = findRefusal(registry.selectShard(key));
+    if (refusal != null) {
+      throw refusal;
+    }
+    if (session.credits.isAnyBrokerRefusing()) {
+      throw TransactionRegistry.CREDIT_REFUSAL;
+    }
+    return new Transaction(
+        registry.beginTransaction(key, loop.getMonotonicNanos() + transactionTimeoutNanos));
+  }
+
   private CommitCall startKeyedCommit(
       String key, @Nullable Instant keyCreationTime, List<ProducerRecord<K, V>> records) {
     long nowNanos = loop.getMonotonicNanos();
@@ -501,26 +521,33 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
         new KeyedCommitCall(
             registry, handle, creationTime, nowNanos, commitTimeoutNanos, transactionTimeoutNanos);
     try {
+      if (session.credits.hasOverloadedBroker() && records.stream().anyMatch(this::isRefused)) {
+        throw TransactionRegistry.CREDIT_REFUSAL;
+      }
       List<SerializedRecord> serialized = new ArrayList<>(records.size());
       long nowMillis = loop.getWallClockMillis();
       for (ProducerRecord<K, V> record : records) {
         serialized.add(serializeRecord(record, nowMillis));
       }
-      if (session.driver.destinations.needsSaturatedBroker(serialized)) {
-        throw TransactionRegistry.CONGESTION_REFUSAL;
-      }
       call.setRecords(serialized);
-      submitFlush(
-          new TransactionDriver.Flush(
-              call.beginAttempt(nowNanos), serialized, true, null, nowNanos));
+      registry.addKeyedCall(call);
+      session.credits.reserveCredit(call.shard, serialized);
+      loop.execute(() -> session.driver.admission.addCall(call));
       watchdog.watchDeadline(call.deadlineNanos);
     } catch (RefusedException refusal) {
-      call.expireCall(refusal.getReason(), String.valueOf(refusal.getMessage()));
+      call.refuseCall(refusal);
     } catch (Exception failure) {
       // A serializer in another JVM language can throw a checked exception.
       call.expireCall(Unknown.Reason.REJECTED, failure.toString());
     }
     return call;
+  }
+
+  /** Returns whether the partition of {@code record} has no credit. It serializes no value. */
+  private boolean isRefused(ProducerRecord<K, V> record) {
+    return session.credits.isPartitionRefusing(
+        record.topic(),
+        partitionCount -> SerializedRecord.predictPartition(record, keySerializer, partitionCount));
   }
 
   private CommitCall startCommit(Transaction transaction) {
@@ -533,7 +560,7 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
       }
       call = new TransactionCommitCall(state, loop.getMonotonicNanos(), commitTimeoutNanos);
       state.setCommitCall(call);
-      if (state.getOutcome() == null && registry.addCall(call, state.id.shard())) {
+      if (state.getOutcome() == null && registry.addCall(call)) {
         submitFlush(state, true, null);
         watchdog.watchDeadline(call.deadlineNanos);
         return call;
@@ -579,17 +606,15 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
   /** Requires the transaction's lock, so that its flushes reach the loop in order. */
   private void submitFlush(
       TransactionState transaction, boolean commit, @Nullable CompletableFuture<Void> future) {
-    submitFlush(
+    var flush =
         new TransactionDriver.Flush(
             transaction,
             transaction.takeBufferedRecords(),
             commit,
             future,
-            loop.getMonotonicNanos()));
-  }
-
-  private void submitFlush(TransactionDriver.Flush flush) {
-    loop.execute(() -> session.driver.addFlush(flush));
+            loop.getMonotonicNanos());
+    session.credits.reserveCredit(transaction.id.shard(), flush.records());
+    loop.execute(() -> session.driver.admission.addFlush(flush));
   }
 
   private void abortLocally(TransactionState transaction, AbortReason reason, String detail) {

@@ -7,6 +7,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
+import io.verdict.protocol.message.GatewayMessage.CreditGrant;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.serialization.Serializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +27,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CongestionTest extends SimulatedClientFixture {
   private static final int WARM_UP_STEP_COUNT = 3_000;
   private static final int MEASURED_STEP_COUNT = 4_000;
+
+  private static final int MIN_CREDIT_MILLIS = 200;
+  private static final int POOL_SHARE_BYTES = 16 << 10;
 
   private final VerdictProducer<String, String> producer = openProducer(Map.of());
   private final Set<Integer> refusedPartitions = new HashSet<>();
@@ -55,6 +60,7 @@ class CongestionTest extends SimulatedClientFixture {
 
   @Test
   void keepsLatencyAndThroughputAtTwiceTheCapacity() {
+    reduceShardCredit();
     cluster.holdFilter = CommitTransaction.class::isInstance;
 
     List<Long> latenciesMillis = runOpenLoop(2);
@@ -65,6 +71,7 @@ class CongestionTest extends SimulatedClientFixture {
 
   @Test
   void resendsNothingWhileAQueueGrowsAndThenRefusesToBegin() {
+    reduceShardCredit();
 
     cluster.holdFilter = CommitTransaction.class::isInstance;
 
@@ -81,6 +88,8 @@ class CongestionTest extends SimulatedClientFixture {
 
   @Test
   void boundsTheQueueOfOneSaturatedBrokerAndRefusesNoOtherCall() {
+    cluster.poolShareBytes = POOL_SHARE_BYTES;
+    cluster.grants = List.of(new CreditGrant(/* nodeId= */ 2, 0, 1, MIN_CREDIT_MILLIS));
     cluster.holdFilter =
         message ->
             message instanceof BrokerMessage.Write write
@@ -146,28 +155,75 @@ class CongestionTest extends SimulatedClientFixture {
   }
 
   @Test
-  void shortensTheQueueOfALastingSlowdown() {
+  void boundsTheQueueOfABottleneckThatNoNodeReports() {
+    cluster.poolShareBytes = POOL_SHARE_BYTES;
     runOpenLoop(2);
     cluster.holdFilter = CommitTransaction.class::isInstance;
 
-    assertThat(Collections.max(runOpenLoop(2))).isBetween(1_000L, 2_000L);
-    assertThat(Collections.max(runOpenLoop(2))).isLessThan(700);
+    List<Long> latenciesMillis = runOpenLoop(2);
+
+    assertThat(latenciesMillis).hasSizeGreaterThan(MEASURED_STEP_COUNT / 2 * 95 / 100);
+    assertThat(Collections.max(latenciesMillis)).isLessThan(2_000);
   }
 
   @Test
-  void stopsAdmittingAfterFourSecondsWithoutAResponse() {
+  void sendsOnlyItsCreditDuringAStallAndRefusesAfterFiveSeconds() {
+    cluster.poolShareBytes = POOL_SHARE_BYTES;
+    runForMillis(1_000);
     cluster.holdFilter = CommitTransaction.class::isInstance;
-    int admittedCount = 0;
-    for (int step = 0; step < 800; step++) {
-      admittedCount += countAdmittedCalls("step-" + step, 1);
+
+    List<CompletableFuture<Outcome>> calls = startKeyedCalls(producer, "stall", 1_000);
+    runForMillis(4_900);
+    assertThat(calls).noneMatch(CompletableFuture::isDone);
+    runForMillis(300);
+
+    long refusedCount = calls.stream().filter(call -> isRefusal(call.getNow(null))).count();
+    assertThat(refusedCount).isGreaterThan(850);
+    assertThat(
+            cluster.getRequests(CommitTransaction.class).stream()
+                .map(CommitTransaction::transactionId)
+                .distinct())
+        .hasSize(1_000 - (int) refusedCount);
+  }
+
+  @Test
+  void commitsABurstFarAboveItsCreditInCallOrder() {
+    cluster.poolShareBytes = POOL_SHARE_BYTES;
+    runForMillis(1_000);
+
+    List<CompletableFuture<Outcome>> calls = startKeyedCalls(producer, "burst", 1_000);
+
+    assertThat(
+            calls.stream().map(call -> ((Committed) awaitResult(call)).positions().get(0).offset()))
+        .isSorted();
+  }
+
+  @Test
+  void grantsTheLargestRecordUnderLoad() {
+    reduceShardCredit();
+
+    var call = producer.commitRecordsAsync("large", createRecords("x".repeat(1_000_000)));
+
+    assertThat(awaitResult(call)).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void pausesBetweenCallsThatExceedTheWholeCredit() {
+    reduceShardCredit();
+    cluster.poolShareBytes = 100;
+    runForMillis(1_000);
+    cluster.holdFilter = CommitTransaction.class::isInstance;
+
+    // Each call takes five times the credit time.
+    for (int step = 1; step <= 2_000; step++) {
+      var unused = producer.commitRecordsAsync("key-" + step, createRecords("value"));
+      if (step % 100 == 0) {
+        cluster.deliverOldestHeldRequest();
+      }
       runForMillis(10);
     }
-    assertThat(admittedCount).isEqualTo(402);
 
-    cluster.deliverHeldRequests();
-    runForMillis(100);
-
-    assertThat(countAdmittedCalls("recovered", 1_000)).isEqualTo(64);
+    assertThat(cluster.decisions).hasSizeBetween(1, 10);
   }
 
   @Test
@@ -224,19 +280,52 @@ class CongestionTest extends SimulatedClientFixture {
   }
 
   @Test
-  void admitsTheBacklogOfAnOutageGradually() {
+  void sendsTheBacklogOfAnOutageGradually() {
+    cluster.poolShareBytes = POOL_SHARE_BYTES;
     cluster.hasQuorum = false;
     runForMillis(5_000);
     cluster.hasQuorum = true;
     runForMillis(1_000);
+    cluster.holdFilter = CommitTransaction.class::isInstance;
 
-    List<Integer> admittedCounts = new ArrayList<>();
-    for (int round = 0; round < 14; round++) {
-      admittedCounts.add(countAdmittedCalls("round-" + round, 1_000));
-      runForMillis(50);
+    List<CompletableFuture<Outcome>> calls = startKeyedCalls(producer, "backlog", 1_000);
+    runForMillis(50);
+
+    assertThat(cluster.getRequests(CommitTransaction.class)).hasSizeBetween(8, 24);
+    cluster.deliverHeldRequests();
+    calls.forEach(call -> assertThat(awaitResult(call)).isInstanceOf(Committed.class));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serializesNoValueWithoutCredit(boolean isOneBrokerLoaded) {
+    AtomicInteger serializedCount = new AtomicInteger();
+    Serializer<String> serializer =
+        (topic, value) -> new byte[serializedCount.incrementAndGet() % 2];
+    VerdictProducer<String, String> counting =
+        awaitResult(
+            VerdictProducer.openAsync(
+                Map.of("bootstrap.servers", "server:9092"),
+                new StringSerializer(),
+                serializer,
+                loop));
+    cluster.poolShareBytes = POOL_SHARE_BYTES;
+    cluster.shardCreditMillis = isOneBrokerLoaded ? 0 : MIN_CREDIT_MILLIS;
+    cluster.grants = List.of(new CreditGrant(isOneBrokerLoaded ? 2 : 0, 0, 1, MIN_CREDIT_MILLIS));
+    for (int index = 0; index < 100; index++) {
+      awaitResult(counting.commitRecordsAsync("other-" + index, List.of(createRecord(1, "value"))));
+      runForMillis(10);
     }
+    cluster.holdFilter = CommitTransaction.class::isInstance;
+    startKeyedCalls(counting, "first", 500);
+    runForMillis(100);
+    startKeyedCalls(counting, "second", 1);
+    runForMillis(100);
+    serializedCount.set(0);
 
-    assertThat(admittedCounts).startsWith(16, 24).endsWith(1_000);
+    assertThat(startKeyedCalls(counting, "refused", 100))
+        .allMatch(call -> isRefusal(call.getNow(null)));
+    assertThat(serializedCount).hasValue(0);
   }
 
   @Test
@@ -306,13 +395,19 @@ class CongestionTest extends SimulatedClientFixture {
     return latenciesMillis;
   }
 
-  private int countAdmittedCalls(String keyPrefix, int callCount) {
-    int admittedCount = 0;
-    for (int index = 0; index < callCount; index++) {
-      var call = producer.commitRecordsAsync(keyPrefix + "-" + index, createRecords("value"));
-      admittedCount += call.isDone() ? 0 : 1;
-    }
-    return admittedCount;
+  private void reduceShardCredit() {
+    cluster.poolShareBytes = POOL_SHARE_BYTES;
+    cluster.shardCreditMillis = MIN_CREDIT_MILLIS;
+    cluster.grants = List.of(new CreditGrant(/* nodeId= */ 0, 0, 1, MIN_CREDIT_MILLIS));
+    runForMillis(1_000);
+  }
+
+  private static List<CompletableFuture<Outcome>> startKeyedCalls(
+      VerdictProducer<String, String> producer, String keyPrefix, int callCount) {
+    return IntStream.range(0, callCount)
+        .mapToObj(
+            index -> producer.commitRecordsAsync(keyPrefix + "-" + index, createRecords("value")))
+        .toList();
   }
 
   private static boolean isRefusal(Outcome outcome) {

@@ -7,6 +7,7 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.ControllerMessage;
 import io.verdict.protocol.message.CoordinatorMessage;
+import io.verdict.protocol.message.GatewayMessage;
 import io.verdict.protocol.message.GatewayMessage.AttachProducer;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
 import io.verdict.protocol.message.GatewayMessage.Forward;
@@ -75,6 +76,9 @@ public final class ScriptedCluster implements ConnectionHandler {
   public boolean hasQuorum = true;
   public long quorumAgeMillis;
   public long term = 1;
+  int shardCreditMillis;
+  List<GatewayMessage.CreditGrant> grants = List.of();
+  long poolShareBytes;
 
   /** Set to close the current epoch as idle. */
   boolean epochClosed;
@@ -274,9 +278,9 @@ public final class ScriptedCluster implements ConnectionHandler {
     } else if (message instanceof ProbeGateway probe) {
       List<QuorumLease> evidence =
           IntStream.range(0, hasQuorum ? SHARD_COUNT : 0)
-              .mapToObj(shard -> new QuorumLease(shard, quorumAgeMillis, false))
+              .mapToObj(shard -> new QuorumLease(shard, quorumAgeMillis, false, shardCreditMillis))
               .toList();
-      connection.send(new GatewayStatus(probe.requestNanos(), 0, evidence));
+      connection.send(new GatewayStatus(probe.requestNanos(), 0, evidence, grants, poolShareBytes));
     } else if (message instanceof CoordinatorMessage.OpenProducer open) {
       connection.send(openProducer(open));
     } else if (message instanceof BrokerMessage.Write write) {
@@ -324,7 +328,7 @@ public final class ScriptedCluster implements ConnectionHandler {
             .toList();
     byte[] snapshot = MetadataDelta.CODEC.encode(new MetadataDelta(metadata));
     for (Connection subscriber : subscribers) {
-      subscriber.send(new ControllerMessage.Announcement(metadata.size(), leaderships));
+      subscriber.send(new ControllerMessage.Announcement(metadata.size(), leaderships, List.of()));
       subscriber.send(new ControllerMessage.MetadataUpdate(0, metadata.size(), snapshot));
     }
     for (Connection producer : producers) {

@@ -98,6 +98,7 @@ final class LoadCluster {
         defaults.controller(),
         defaults.coordinator(),
         defaults.broker(),
-        new MemoryConfig(heapBytes / scale, Map.of()));
+        new MemoryConfig(
+            heapBytes / scale, Map.of(), MemoryConfig.DEFAULT.creditPoolBytes() / scale));
   }
 }

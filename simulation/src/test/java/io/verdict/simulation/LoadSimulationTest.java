@@ -37,17 +37,11 @@ class LoadSimulationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "hedged calls at five times the peak collapse the goodput",
-      withExceptions = MissedCriterionException.class)
   void keepsItsGoodputUnderOverloadWithHedgedCalls() {
     checkPlan(shortenPlan(LoadScenario.OVERLOAD, 100, "peak:2,overload:4:5x"), Criterion.GOODPUT);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "hedged calls prolong a stall near the capacity",
-      withExceptions = MissedCriterionException.class)
   void recoversFromAStallNearItsCapacity() {
     checkPlan(
         shortenPlan(LoadScenario.STALL, 100, "peak:2,ramp:1:0.8x,stall:2:0.8x,recovery:5:0.8x"),
@@ -55,9 +49,6 @@ class LoadSimulationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "admission counts calls and not bytes, so large records collapse the goodput",
-      withExceptions = MissedCriterionException.class)
   void keepsItsGoodputUnderOverloadWithLargeRecords() {
     checkPlan(
         shortenPlan(LoadScenario.LARGE_RECORDS, 20, "peak:2,overload:4:5x"), Criterion.GOODPUT);

@@ -6,9 +6,11 @@ import io.verdict.bench.workload.Workload.KeyDistribution;
 import io.verdict.bench.workload.Workload.Topic;
 import io.verdict.testkit.history.Event.Delivery;
 import java.nio.ByteBuffer;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -66,11 +68,23 @@ public final class Payloads {
   public List<ProducerRecord<byte[], byte[]>> createRecords(
       long checkoutId, int attempt, String orderId) {
     SplittableRandom random = new SplittableRandom(((long) workload.seed() << 40) ^ checkoutId);
+    int[] recordCounts = new int[workload.topics().size()];
+    int totalCount = 0;
+    for (int topicIndex = 0; topicIndex < recordCounts.length; topicIndex++) {
+      recordCounts[topicIndex] = workload.topics().get(topicIndex).recordCount().drawValue(random);
+      totalCount += recordCounts[topicIndex];
+    }
+    return new LazyList<>(
+        totalCount, () -> fillRecords(checkoutId, attempt, orderId, recordCounts, random));
+  }
+
+  private List<ProducerRecord<byte[], byte[]>> fillRecords(
+      long checkoutId, int attempt, String orderId, int[] recordCounts, SplittableRandom random) {
     byte[] orderKey = orderId.getBytes(US_ASCII);
     List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>(workload.topics().size());
     for (int topicIndex = 0; topicIndex < workload.topics().size(); topicIndex++) {
       Topic topic = workload.topics().get(topicIndex);
-      for (int count = topic.recordCount().drawValue(random); count > 0; count--) {
+      for (int count = recordCounts[topicIndex]; count > 0; count--) {
         boolean isHot = topic.hotKeyFraction() > 0 && random.nextDouble() < topic.hotKeyFraction();
         byte[] key =
             isHot
@@ -159,5 +173,30 @@ public final class Payloads {
     checksum.update(key);
     checksum.update(value, RUN_ID_POSITION, value.length - RUN_ID_POSITION);
     return (int) checksum.getValue() + topicIndex;
+  }
+
+  /** A refused call reads no record, so the load of an overload leaves the cluster its cores. */
+  private static final class LazyList<T> extends AbstractList<T> {
+    private final int size;
+    private final Supplier<List<T>> createElements;
+    private @Nullable List<T> elements;
+
+    LazyList(int size, Supplier<List<T>> createElements) {
+      this.size = size;
+      this.createElements = createElements;
+    }
+
+    @Override
+    public T get(int index) {
+      if (elements == null) {
+        elements = createElements.get();
+      }
+      return elements.get(index);
+    }
+
+    @Override
+    public int size() {
+      return size;
+    }
   }
 }

@@ -12,6 +12,7 @@ import io.verdict.protocol.message.ControllerMessage.GetDescription;
 import io.verdict.protocol.message.ControllerMessage.Leadership;
 import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
 import io.verdict.protocol.message.ControllerMessage.PollResponse;
+import io.verdict.protocol.message.GatewayMessage.CreditGrant;
 import io.verdict.protocol.message.GatewayMessage.QuorumLease;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.AdminOperation;
@@ -28,6 +29,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.routing.LinkRouter;
 import io.verdict.protocol.timing.ClientTiming;
+import io.verdict.protocol.timing.CreditTiming;
 import io.verdict.protocol.timing.Timing;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -67,6 +69,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
   private final MetadataImage metadata = follower.getImage();
   private final MetadataConfirmations confirmations = new MetadataConfirmations();
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+  private final CreditTable credits = new CreditTable();
   private final LinkRouter router;
   private final ConnectionPool pool;
   private final Bootstrapper bootstrapper;
@@ -192,6 +195,20 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     listeners.add(listener);
   }
 
+  /** Sets the credit time that further polls report, or 0 for the maximum. */
+  public void setCreditMillis(int creditMillis) {
+    subscriptions.creditMillis = creditMillis;
+  }
+
+  public List<CreditGrant> getCreditGrants() {
+    return credits.getGrants();
+  }
+
+  @Override
+  public int getReducedCreditMillis(int groupId) {
+    return credits.getCreditMillis(getLeaderId(groupId), groupId);
+  }
+
   /** Asks every controller for an announcement that renews {@link #getQuorumLeases}. */
   public void pollControllers() {
     subscriptions.pollControllers();
@@ -208,7 +225,12 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
       if (leader.confirmationNanos > ControllerSubscriptions.NEVER) {
         long ageMillis =
             NANOSECONDS.toMillis(loop.getMonotonicNanos() - leader.confirmationNanos) + 1;
-        leases.add(new QuorumLease(GroupIds.getShard(groupId), ageMillis, leader.diskFull));
+        leases.add(
+            new QuorumLease(
+                GroupIds.getShard(groupId),
+                ageMillis,
+                leader.diskFull,
+                getReducedCreditMillis(groupId)));
       }
     }
     return leases;
@@ -314,6 +336,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
   private void onAnnouncement(int nodeId, Announcement announcement) {
     lastContactNanos = loop.getActiveNanos();
     long pollNanos = subscriptions.recordAnnouncement(nodeId);
+    credits.updateGrants(announcement.grants(), lastContactNanos, new CreditTiming(getTiming()));
     for (Leadership leadership : announcement.leaderships()) {
       ElectedLeader leader = electedLeaders[leadership.groupId()];
       boolean hadQuorum = hasQuorum(leadership.groupId());
@@ -342,6 +365,9 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
       }
     }
     confirmations.completeRequests(metadata.getVersion());
+    if (!announcement.grants().isEmpty()) {
+      listeners.forEach(Listener::onCreditGrants);
+    }
   }
 
   private void onMetadataUpdate(MetadataUpdate message) {

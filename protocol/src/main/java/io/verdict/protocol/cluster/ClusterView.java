@@ -100,6 +100,11 @@ public interface ClusterView extends LinkRouter.Topology {
     return List.of();
   }
 
+  /** Returns the credit time of the group's leader, or 0 unless load has reduced it. */
+  default int getReducedCreditMillis(int groupId) {
+    return 0;
+  }
+
   void addListener(Listener listener);
 
   /** Receives changes, on the view's event loop. */
@@ -118,6 +123,9 @@ public interface ClusterView extends LinkRouter.Topology {
      *     settings changed
      */
     default void onMetadataChange(int[] changedGroupIds) {}
+
+    /** Called after a controller has announced that some event loops grant reduced credit. */
+    default void onCreditGrants() {}
 
     /** Called with each applied delta, before the other methods. A snapshot has base version 0. */
     default void onMetadataDelta(long baseVersion, MetadataDelta delta) {}

@@ -39,6 +39,9 @@ final class ControllerSubscriptions {
   private final ClusterClient cluster;
   private final List<Subscription> subscriptions = new ArrayList<>();
 
+  /** What polls report as this loop's credit time. */
+  int creditMillis;
+
   ControllerSubscriptions(EventLoop loop, ClusterClient cluster) {
     this.loop = loop;
     this.cluster = cluster;
@@ -78,7 +81,7 @@ final class ControllerSubscriptions {
   private void sendPoll(Subscription subscription) {
     if (subscription.connection != null) {
 
-      subscription.connection.send(new Poll(loop.getMonotonicNanos()));
+      subscription.connection.send(new Poll(loop.getMonotonicNanos(), creditMillis));
     }
   }
 

@@ -3,6 +3,7 @@ package io.verdict.protocol.message;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.ClusterDescription;
@@ -45,9 +46,13 @@ public sealed interface ControllerMessage extends Message {
    * leadership.
    *
    * @param leaderships the elected groups that the sender leads
+   * @param grants the reduced credits that nodes have reported in their polls
    */
   @Tag(6)
-  record Announcement(long metadataVersion, List<Leadership> leaderships)
+  record Announcement(
+      long metadataVersion,
+      List<Leadership> leaderships,
+      @TaggedField(0) List<GatewayMessage.CreditGrant> grants)
       implements ControllerMessage {}
 
   /**
@@ -136,9 +141,10 @@ public sealed interface ControllerMessage extends Message {
    * periodic announcements on this connection.
    *
    * @param requestNanos the sender's monotonic time
+   * @param creditMillis the credit time of a node's event loop, or 0 unless load has reduced it
    */
   @Tag(13)
-  record Poll(long requestNanos) implements ControllerMessage {}
+  record Poll(long requestNanos, @TaggedField(0) int creditMillis) implements ControllerMessage {}
 
   /**
    * Answers {@link Poll}. Every later announcement on this connection was created after {@code

@@ -26,21 +26,41 @@ public sealed interface GatewayMessage extends Message {
   record ProbeGateway(long requestNanos) implements GatewayMessage {}
 
   /**
-   * Answers {@link ProbeGateway}, and is repeated when a shard has a new leader.
+   * Answers {@link ProbeGateway}, and is repeated when a shard has a new leader or credit falls.
    *
    * @param requestNanos that of the latest probe that preceded this message
    * @param clientId names this connection in a {@link ReturnAddress}
+   * @param grants those of the event loops that have reduced their credit
+   * @param poolShareBytes the producer's credit beyond what its own throughput has earned
    */
   @Tag(3)
-  record GatewayStatus(long requestNanos, long clientId, List<QuorumLease> shards)
+  record GatewayStatus(
+      long requestNanos,
+      long clientId,
+      List<QuorumLease> shards,
+      @TaggedField(0) List<CreditGrant> grants,
+      @TaggedField(1) long poolShareBytes)
       implements GatewayMessage {}
+
+  /** The credit time of one event loop; see {@link io.verdict.protocol.timing.CreditTiming}. */
+  record CreditGrant(int nodeId, int loopIndex, int loopCount, int creditMillis) {
+    public static long computeLoopKey(int nodeId, int loopIndex) {
+      return (long) nodeId << Integer.SIZE | loopIndex;
+    }
+
+    public long getLoopKey() {
+      return computeLoopKey(nodeId, loopIndex);
+    }
+  }
 
   /**
    * What a gateway knows about a shard whose leader has answered it.
    *
    * @param quorumAgeMillis an upper bound on the time since a majority confirmed that leader
+   * @param creditMillis the leader's credit time, or 0 unless load has reduced it
    */
-  record QuorumLease(int shard, long quorumAgeMillis, boolean diskFull) {}
+  record QuorumLease(
+      int shard, long quorumAgeMillis, boolean diskFull, @TaggedField(0) int creditMillis) {}
 
   /** Tells a producer that its earlier messages to these groups may have been lost. */
   @Tag(4)

@@ -83,26 +83,6 @@ public record ClientTiming(Timing base) {
     return 3 * base.getRoundTripNanos() + base.getResponseNanos();
   }
 
-  /** Returns the mean duration of the commits that a producer admits under overload. */
-  public long getOverloadTargetNanos() {
-    return getMaxUnqueuedCommitNanos() + base.getRoundTripNanos() / 2;
-  }
-
-  /** Returns that duration if the cluster became slower without a rise of the demand. */
-  public long getSlowdownTargetNanos() {
-    return getOverloadTargetNanos() + 2 * base.getDurableResponseNanos();
-  }
-
-  /** Returns for how long a producer admits calls while none ends. A handover takes less. */
-  public long getMaxStallNanos() {
-    return 2 * PromiseLimits.COMMIT_NANOS / 5;
-  }
-
-  /** Returns the time after which a slowdown counts as an overload. */
-  public long getMaxSlowdownNanos() {
-    return 30 * getStandingQueueNanos();
-  }
-
   /** Returns how long a flush waits for the metadata of a topic that may have just been created. */
   public long getMetadataTimeoutNanos() {
     return 2 * base.getDurableResponseNanos();
@@ -112,11 +92,6 @@ public record ClientTiming(Timing base) {
    * Returns how long a close waits for aborts to be recorded, which only releases readers sooner.
    */
   public long getAbortTimeoutNanos() {
-    return 2 * base.getDurableResponseNanos();
-  }
-
-  /** Returns how long a queue must last to be an overload. Stalls and failovers end sooner. */
-  public long getStandingQueueNanos() {
     return 2 * base.getDurableResponseNanos();
   }
 

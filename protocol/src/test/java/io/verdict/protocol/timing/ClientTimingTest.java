@@ -23,11 +23,11 @@ class ClientTimingTest {
         .isSorted();
     assertThat(timing.getGatewayMarginNanos()).isGreaterThan(base.getRoundTripNanos());
     assertThat(timing.getMaxUnqueuedCommitNanos()).isGreaterThan(4 * base.getRoundTripNanos());
-    assertThat(timing.getOverloadTargetNanos())
-        .isStrictlyBetween(timing.getMaxUnqueuedCommitNanos(), timing.getSlowdownTargetNanos());
-    assertThat(timing.getSlowdownTargetNanos()).isLessThan(PromiseLimits.COMMIT_NANOS);
-
-    assertThat(timing.getStandingQueueNanos()).isGreaterThan(2 * base.getDiskStallNanos());
+    CreditTiming credits = new CreditTiming(base);
+    assertThat(credits.getMinCreditNanos()).isLessThan(credits.getOverloadedCreditNanos());
+    assertThat(credits.getMaxWaitNanos(credits.getMaxCreditNanos()))
+        .isLessThan(PromiseLimits.COMMIT_NANOS);
+    assertThat(credits.getStandingBacklogNanos()).isGreaterThan(2 * base.getDiskStallNanos());
     // Evidence that is about to be renewed still spans the detection of a failure and two fsyncs.
     assertThat(timing.getLeaseLifetimeNanos() - timing.getLeaseRenewalNanos())
         .isGreaterThan(3 * base.getDurableResponseNanos());

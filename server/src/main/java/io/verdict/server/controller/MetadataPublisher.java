@@ -1,15 +1,20 @@
 package io.verdict.server.controller;
 
+import io.verdict.protocol.cluster.CreditTable;
 import io.verdict.protocol.message.ControllerMessage.Announcement;
 import io.verdict.protocol.message.ControllerMessage.Leadership;
 import io.verdict.protocol.message.ControllerMessage.Poll;
 import io.verdict.protocol.message.ControllerMessage.PollResponse;
 import io.verdict.protocol.message.ControllerMessage.Subscribe;
+import io.verdict.protocol.message.GatewayMessage.CreditGrant;
 import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.MetadataImage;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.timing.ClientTiming;
+import io.verdict.protocol.timing.CreditTiming;
 import io.verdict.server.runtime.MetadataFeed;
 import io.verdict.server.security.Authorizer;
 import java.util.LinkedHashMap;
@@ -28,6 +33,7 @@ final class MetadataPublisher {
   private final MetadataImage image;
   private final LeadershipRegistry registry;
   private final MetadataFeed feed;
+  private final CreditTable credits = new CreditTable();
   private final Map<Connection, Subscriber> subscribers = new LinkedHashMap<>();
   private List<Leadership> leaderships = List.of();
   private boolean publishScheduled;
@@ -59,6 +65,14 @@ final class MetadataPublisher {
       subscriber.nextAnnouncementNanos = Long.MAX_VALUE;
     }
 
+    Peer peer = connection.getPeer();
+    NodeIdentity node = peer.node();
+    if (node != null && request.creditMillis() > 0) {
+      updateGrants(
+          List.of(
+              new CreditGrant(
+                  node.nodeId(), peer.loopIndex(), peer.loopCount(), request.creditMillis())));
+    }
     connection.send(new PollResponse(request.requestNanos(), 0));
     connection.send(createAnnouncement(loop.getMonotonicNanos()));
   }
@@ -83,6 +97,7 @@ final class MetadataPublisher {
 
   void publishDue() {
     publishScheduled = false;
+    updateGrants(List.of());
     long nowNanos = loop.getMonotonicNanos();
     List<Leadership> previous = leaderships;
     leaderships = registry.getLeaderships(nowNanos);
@@ -116,6 +131,11 @@ final class MetadataPublisher {
 
   /** The ages are computed now, because this process may have been paused since the last tick. */
   private Announcement createAnnouncement(long nowNanos) {
-    return new Announcement(image.getVersion(), registry.getLeaderships(nowNanos));
+    return new Announcement(
+        image.getVersion(), registry.getLeaderships(nowNanos), credits.getGrants());
+  }
+
+  private void updateGrants(List<CreditGrant> grants) {
+    credits.updateGrants(grants, loop.getActiveNanos(), new CreditTiming(image.getTiming()));
   }
 }

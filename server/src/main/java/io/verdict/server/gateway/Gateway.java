@@ -29,6 +29,7 @@ import io.verdict.protocol.net.Network;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.ClientTiming;
+import io.verdict.server.flow.CreditPool;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MemoryUse;
 import io.verdict.server.runtime.MessageDispatcher;
@@ -76,6 +77,7 @@ public final class Gateway implements ClusterView.Listener {
   private final ClusterClient cluster;
   private final MetadataFeed feed;
   private final RequestRouter router;
+  private final CreditPool credits;
   private final Map<Connection, Producer> producers = new LinkedHashMap<>();
   private final Long2ObjectHashMap<Producer> producersByClientId = new Long2ObjectHashMap<>();
   private final IntArrayList reroutedGroupIds = new IntArrayList();
@@ -86,6 +88,7 @@ public final class Gateway implements ClusterView.Listener {
   private Gateway(LoopContext context, ClusterClient cluster, int minRelayBrokerCount) {
     this.cluster = cluster;
     loop = context.loop();
+    credits = new CreditPool(context, cluster);
     feed = new MetadataFeed(cluster.getMetadata(), context.authorizer());
     router = new RequestRouter(context, minRelayBrokerCount, this::onRouteChange);
   }
@@ -111,6 +114,7 @@ public final class Gateway implements ClusterView.Listener {
     dispatcher.register(
         DetachProducer.class, (connection, request) -> gateway.removeConnection(connection, true));
     cluster.addListener(gateway);
+
     long intervalNanos = new ClientTiming(cluster.getTiming()).getLeasePollNanos();
     context.loop().scheduleRepeating(intervalNanos, gateway::runTimers);
     new RemoteClients(dispatcher, gateway.router, context.getBudget(MemoryUse.REMOTE_CLIENTS))
@@ -246,9 +250,25 @@ public final class Gateway implements ClusterView.Listener {
     Producer producer = producers.get(connection);
     if (producer != null && !closeAfterPause(producer)) {
       producer.probeNanos = probe.requestNanos();
-      connection.send(
-          new GatewayStatus(
-              probe.requestNanos(), producer.identity.clientId(), cluster.getQuorumLeases()));
+      sendStatus(producer, cluster.getQuorumLeases());
+    }
+  }
+
+  private void sendStatus(Producer producer, List<QuorumLease> leases) {
+    producer.connection.send(
+        new GatewayStatus(
+            producer.probeNanos,
+            producer.identity.clientId(),
+            leases,
+            cluster.getCreditGrants(),
+            credits.getShareBytes(producers.size())));
+  }
+
+  @Override
+  public void onCreditGrants() {
+    if (credits.takeChange(producers.size())) {
+      List<QuorumLease> leases = cluster.getQuorumLeases();
+      producers.values().forEach(producer -> sendStatus(producer, leases));
     }
   }
 
@@ -259,8 +279,7 @@ public final class Gateway implements ClusterView.Listener {
     List<QuorumLease> evidence = cluster.getQuorumLeases();
     for (Producer producer : producers.values()) {
       if (hasElection) {
-        producer.connection.send(
-            new GatewayStatus(producer.probeNanos, producer.identity.clientId(), evidence));
+        sendStatus(producer, evidence);
       }
       // A producer that writes directly may not have forwarded anything.
       producer.connection.send(announcement);

@@ -27,6 +27,7 @@ import io.verdict.server.coordinator.Coordinator;
 import io.verdict.server.coordinator.LossPolicy;
 import io.verdict.server.coordinator.RestorePoint;
 import io.verdict.server.coordinator.format.StateRecord;
+import io.verdict.server.flow.CreditIssuer;
 import io.verdict.server.gateway.Gateway;
 import io.verdict.server.identity.DataDirectory;
 import io.verdict.server.identity.ForeignNodes;
@@ -308,6 +309,7 @@ public final class Node {
             context, directory, positions, identityWorker, config.advertisedListener());
     new RollbackReporter(context, directory, identityWorker, founding.shardCount());
     LogStore logStore = directory.getStorage().getLogStore(loopIndex);
+    CreditIssuer.startIssuer(context, cluster, logStore);
     new HealthRequests(
             loopQueries,
             logStore,

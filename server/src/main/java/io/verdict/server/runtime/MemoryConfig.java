@@ -8,15 +8,23 @@ import java.util.Map;
  *
  * @param heapBytes the maximum heap, from which every limit derives
  * @param limitOverrides replaces derived limits, so that a simulation reaches them
+ * @param creditPoolBytes the credit that each event loop divides among the producers whose gateway
+ *     it is
  */
-public record MemoryConfig(long heapBytes, Map<MemoryUse, Long> limitOverrides) {
+public record MemoryConfig(
+    long heapBytes, Map<MemoryUse, Long> limitOverrides, long creditPoolBytes) {
   /** The launcher's largest default heap. A simulation must not depend on that of its JVM. */
   public static final MemoryConfig DEFAULT = new MemoryConfig(2L << 30, Map.of());
+
+  /** Takes a credit pool that a loop without compiled code serves within a second. */
+  public MemoryConfig(long heapBytes, Map<MemoryUse, Long> limitOverrides) {
+    this(heapBytes, limitOverrides, 512 << 10);
+  }
 
   public MemoryConfig withLimit(MemoryUse use, long limitBytes) {
     Map<MemoryUse, Long> overrides = new HashMap<>(limitOverrides);
     overrides.put(use, limitBytes);
-    return new MemoryConfig(heapBytes, Map.copyOf(overrides));
+    return new MemoryConfig(heapBytes, Map.copyOf(overrides), creditPoolBytes);
   }
 
   long getLimitBytes(MemoryUse use) {

@@ -2,6 +2,7 @@ package io.verdict.client.internal.producer;
 
 import io.verdict.client.FinalOutcome;
 import io.verdict.client.Outcome;
+import io.verdict.client.RefusedException;
 import io.verdict.client.Unknown;
 import io.verdict.client.internal.Decisions;
 import io.verdict.protocol.ErrorCode;
@@ -25,13 +26,10 @@ public abstract sealed class CommitCall permits TransactionCommitCall, KeyedComm
   /** The application may complete or cancel this, so nothing here depends on its state. */
   public final CompletableFuture<Outcome> future = new CompletableFuture<>();
 
-  /** Where the {@link AdmissionController} counts this call. The registry's lock guards it. */
-  int[] destinations = AdmissionController.NO_DESTINATIONS;
+  /** Whether it has a slot but no transaction yet. The registry's lock guards it. */
+  boolean isWaiting;
 
   private final AtomicReference<@Nullable Outcome> outcome = new AtomicReference<>();
-
-  /** Written by the event loop only; -1 without a response. */
-  private volatile long maxResponseNanos = -1;
 
   CommitCall(TransactionRegistry registry, long startNanos, long timeoutNanos) {
     this.registry = registry;
@@ -54,16 +52,6 @@ public abstract sealed class CommitCall permits TransactionCommitCall, KeyedComm
   /** Called once, before the application learns the outcome. */
   void releaseResources() {}
 
-  final void recordResponseTime(long responseNanos) {
-    if (responseNanos > maxResponseNanos) {
-      maxResponseNanos = responseNanos;
-    }
-  }
-
-  final long getMaxResponseNanos() {
-    return maxResponseNanos;
-  }
-
   final boolean isDone() {
     return outcome.get() != null;
   }
@@ -72,6 +60,10 @@ public abstract sealed class CommitCall permits TransactionCommitCall, KeyedComm
   public final Outcome expireCall(Unknown.Reason reason, String detail) {
     Outcome earlier = outcome.get();
     return earlier != null ? earlier : completeCall(abandonCall(reason, detail));
+  }
+
+  public final void refuseCall(RefusedException refusal) {
+    expireCall(refusal.getReason(), String.valueOf(refusal.getMessage()));
   }
 
   /** Ends the call because its shard answered with an error that is not retriable. */

@@ -113,21 +113,8 @@ final class DecisionSender {
       // The answer to an abort request can be a commit, whose acknowledgement was lost.
       finishVotingWrites(transaction, index -> RecordPosition.UNKNOWN_OFFSET);
       long writeWaitNanos = loop.getMonotonicNanos() - transaction.progress.lastVoteRouteNanos;
-      recordResponseTime(
-          transaction,
-          Math.min(view.retries.getWaitNanos(request), writeWaitNanos),
-          request.wasResent());
-    }
-  }
-
-  /**
-   * Records the time from the latest route change of any request of a transaction to its answer.
-   */
-  void recordResponseTime(TransactionState transaction, long responseNanos, boolean wasResent) {
-    view.retries.recordResponseTime(responseNanos, wasResent);
-    CommitCall call = transaction.getCommitCall();
-    if (call != null) {
-      call.recordResponseTime(responseNanos);
+      view.retries.recordResponseTime(
+          Math.min(view.retries.getWaitNanos(request), writeWaitNanos), request.wasResent());
     }
   }
 

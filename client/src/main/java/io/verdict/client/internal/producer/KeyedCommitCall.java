@@ -4,10 +4,12 @@ import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
 import io.verdict.client.FinalOutcome;
 import io.verdict.client.Outcome;
+import io.verdict.client.RefusedException;
 import io.verdict.client.Unknown;
 import io.verdict.client.internal.KeyCreationTime;
 import io.verdict.protocol.transaction.KeyHandle;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyedCommitCall extends CommitCall {
   final KeyHandle handle;
+  public final int shard;
 
   private final @Nullable KeyCreationTime keyCreationTime;
   private final long transactionTimeoutNanos;
@@ -29,6 +32,9 @@ public final class KeyedCommitCall extends CommitCall {
   private volatile @Nullable TransactionState attempt;
   private volatile String lastFailure = "";
 
+  /** Set if the call ended without an attempt, which promises that it sends nothing. */
+  private @Nullable Unknown abandonment;
+
   public KeyedCommitCall(
       TransactionRegistry registry,
       KeyHandle handle,
@@ -38,6 +44,7 @@ public final class KeyedCommitCall extends CommitCall {
       long transactionTimeoutNanos) {
     super(registry, startNanos, commitTimeoutNanos);
     this.handle = handle;
+    shard = registry.getKeyShard(handle.key());
     this.keyCreationTime = keyCreationTime;
     this.transactionTimeoutNanos = transactionTimeoutNanos;
   }
@@ -61,12 +68,13 @@ public final class KeyedCommitCall extends CommitCall {
   }
 
   /** Begins an attempt, or throws {@link io.verdict.client.RefusedException}. */
-  @SuppressWarnings("NonAtomicVolatileUpdate")
-  public // Attempts never overlap.
-  TransactionState beginAttempt(long nowNanos) {
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Attempts never overlap.
+  synchronized TransactionState beginAttempt(long nowNanos) {
+    if (abandonment != null) {
+      throw new RefusedException(abandonment.reason(), abandonment.detail());
+    }
     attemptStartNanos = nowNanos;
-    TransactionState next =
-        attemptCount == 0 ? registry.beginFirstAttempt(this) : registry.beginNextAttempt(this);
+    TransactionState next = registry.beginAttempt(this);
     next.keyCreationTime = keyCreationTime;
     next.setCommitCall(this);
     attempt = next;
@@ -84,20 +92,27 @@ public final class KeyedCommitCall extends CommitCall {
 
   @Override
   Outcome abandonCall(Unknown.Reason reason, String detail) {
-    TransactionState current = attempt;
-    if (current != null) {
-      if (current.getOutcome() instanceof Committed committed) {
-        return addAttemptCount(committed);
+    synchronized (this) {
+      if (attempt == null) {
+        abandonment = new Unknown(handle, reason, 0, detail);
+        return abandonment;
       }
-      current.abortLocally(toAbortReason(reason), detail);
     }
+    TransactionState current = Objects.requireNonNull(attempt);
+    if (current.getOutcome() instanceof Committed committed) {
+      return addAttemptCount(committed);
+    }
+    current.abortLocally(toAbortReason(reason), detail);
     return new Unknown(handle, reason, attemptCount, detail + lastFailure);
   }
 
   @Override
   String describeWait() {
     TransactionState current = attempt;
-    return current == null || current.getOutcome() != null ? "a retry" : current.describeWait();
+    if (current == null) {
+      return "credit";
+    }
+    return current.getOutcome() != null ? "a retry" : current.describeWait();
   }
 
   @Override

@@ -11,7 +11,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.CoordinatorMessage;
-import io.verdict.protocol.message.GatewayMessage.ShardOverloaded;
+import io.verdict.protocol.message.GatewayMessage.GatewayStatus;
 import io.verdict.protocol.message.GatewayMessage.WritesAcknowledged;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.BrokerMetadata;
@@ -34,6 +34,7 @@ public final class ProducerSession implements GatewayClient.Listener {
   private static final long NEVER = Long.MAX_VALUE;
 
   public final TransactionRegistry registry;
+  public final ProducerCredits credits;
   public final TransactionDriver driver;
   public final CompletableFuture<Void> closed = new CompletableFuture<>();
 
@@ -69,10 +70,11 @@ public final class ProducerSession implements GatewayClient.Listener {
     shardCount = description.shardCount();
     transactionalId = config.getTransactionalId();
     registry = new TransactionRegistry(loop, config, description.clusterId(), shardCount);
+    credits = new ProducerCredits(loop, cluster, shardCount);
     epochManager =
         new ProducerEpochManager(
             loop, cluster, config, registry, shardCount, this::receiveOpenResult);
-    driver = new TransactionDriver(loop, cluster, encoder, registry, epochManager);
+    driver = new TransactionDriver(loop, cluster, encoder, registry, credits, epochManager);
     timer = loop.scheduleRepeating(TICK_NANOS, this::advanceTime);
     updateNodeAddresses();
     cluster.setListener(this);
@@ -103,8 +105,6 @@ public final class ProducerSession implements GatewayClient.Listener {
       driver.closedKeys.receiveReport(report);
     } else if (message instanceof CoordinatorMessage.LogTime logTime) {
       epochManager.receiveLogTime(logTime);
-    } else if (message instanceof ShardOverloaded report) {
-      registry.pauseShard(report.shard(), TimeUnit.MILLISECONDS.toNanos(report.pauseMillis()));
     }
   }
 
@@ -114,13 +114,15 @@ public final class ProducerSession implements GatewayClient.Listener {
   }
 
   @Override
-  public void onQuorumLease() {
+  public void onGatewayStatus(GatewayStatus status) {
+    credits.applyGrants(status);
+    driver.admission.scheduleDrain();
     reportQuorums();
   }
 
   @Override
   public void onMetadataChange(int[] changedGroupIds) {
-    registry.setTiming(cluster.getTiming());
+
     abortTimeoutNanos = cluster.getTiming().getAbortTimeoutNanos();
     updateNodeAddresses();
     driver.applyMetadataChange();
@@ -179,9 +181,6 @@ public final class ProducerSession implements GatewayClient.Listener {
       int groupId = GroupIds.getShardGroupId(shard);
       registry.reportShard(
           shard, cluster.getQuorumExpiryNanos(groupId), cluster.isDiskFull(groupId));
-      if (!cluster.hasQuorum(groupId) && opened.isDone()) {
-        registry.recordOutage(shard);
-      }
     }
     if (!opened.isDone() && hasEpoch && cluster.getMetadata().getVersion() > 0 && canRenewLease()) {
       opened.complete(this);

@@ -19,17 +19,14 @@ final class RecordPartitioner {
   private static final int TARGET_BATCH_BYTES = Limits.MAX_BATCH_BYTES / 4;
 
   private final GatewayClient view;
-  private final BrokerDestinations destinations;
+  private final ProducerCredits credits;
   private final BatchEncoder encoder;
   private final long placementSeed;
 
   RecordPartitioner(
-      GatewayClient view,
-      BrokerDestinations destinations,
-      BatchEncoder encoder,
-      RandomGenerator random) {
+      GatewayClient view, ProducerCredits credits, BatchEncoder encoder, RandomGenerator random) {
     this.view = view;
-    this.destinations = destinations;
+    this.credits = credits;
     this.encoder = encoder;
     placementSeed = random.nextInt(Integer.MAX_VALUE);
   }
@@ -127,10 +124,10 @@ final class RecordPartitioner {
     long first = placementSeed + transaction.id.shard() + transaction.id.sequence();
     for (long index = first; index < first + groupIds.length; index++) {
       int groupId = groupIds[Math.floorMod(index, groupIds.length)];
-      if (view.hasQuorum(groupId) && !destinations.isLeaderSaturated(groupId)) {
+      if (view.hasQuorum(groupId) && credits.hasLeaderCredit(groupId)) {
         return groupId;
       }
     }
-    return groupIds[0];
+    return Arrays.stream(groupIds).filter(view::hasQuorum).findFirst().orElse(groupIds[0]);
   }
 }

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.ByteUtils;
@@ -61,9 +62,24 @@ public record SerializedRecord(
     return new SerializedRecord(
         record.topic(),
         record.partition() == null ? NONE : record.partition(),
-        key == null ? NONE : Utils.toPositive(Utils.murmur2(key)),
+        hashKey(key),
         record.timestamp() == null ? nowMillis : record.timestamp(),
         body.array());
+  }
+
+  /** Returns what {@link #selectPartition} probably will, without changing {@code record}. */
+  public static <K> int predictPartition(
+      ProducerRecord<K, ?> record, Serializer<K> keySerializer, int partitionCount) {
+    if (record.partition() != null) {
+      return record.partition();
+    }
+    Headers headers = new RecordHeaders(record.headers().toArray());
+    int keyHash = hashKey(keySerializer.serialize(record.topic(), headers, record.key()));
+    return keyHash == NONE ? NONE : keyHash % partitionCount;
+  }
+
+  private static int hashKey(byte @Nullable [] key) {
+    return key == null ? NONE : Utils.toPositive(Utils.murmur2(key));
   }
 
   /** Returns the chosen partition, or else that of the key, or else {@link #NONE}. */

@@ -1,6 +1,5 @@
 package io.verdict.client.internal.producer;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.verdict.client.Aborted;
@@ -47,7 +46,8 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
   private final WriteSender writeSender;
   private final OffsetSender offsetSender;
   final DecisionSender decisions;
-  public final BrokerDestinations destinations;
+  private final ProducerCredits credits;
+  public final AdmissionQueue admission;
   final ClosedKeyReporter closedKeys;
   final PositionLocator positions;
 
@@ -78,13 +78,15 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
       GatewayClient view,
       BatchEncoder encoder,
       TransactionRegistry registry,
+      ProducerCredits credits,
       ProducerEpochManager epochManager) {
     this.loop = loop;
     this.view = view;
     this.registry = registry;
     this.epochManager = epochManager;
-    destinations = new BrokerDestinations(view, registry);
-    partitioner = new RecordPartitioner(view, destinations, encoder, loop.getRandom());
+    this.credits = credits;
+    admission = new AdmissionQueue(loop, credits, this::addFlush);
+    partitioner = new RecordPartitioner(view, credits, encoder, loop.getRandom());
     writeSender = new WriteSender(loop, view, this);
     offsetSender = new OffsetSender(loop, view, this);
     decisions = new DecisionSender(loop, view, writeSender);
@@ -92,7 +94,7 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
     positions = new PositionLocator(loop, view, writeSender.leaders);
   }
 
-  public void addFlush(Flush flush) {
+  private void addFlush(Flush flush) {
     waitingFlushes.addLast(flush);
     processFlushes();
   }
@@ -181,7 +183,7 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
   }
 
   void applyMetadataChange() {
-    destinations.discardCopy();
+    credits.applyMetadataChange();
     writeSender.checkPartitions();
     processFlushes();
   }
@@ -195,6 +197,8 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
     for (TransactionState transaction : transactions) {
       if (!transaction.progress.abortSent) {
         checkDeadlines(transaction, nowNanos);
+      } else {
+        releaseCredit(transaction, /* isAnswered= */ false);
       }
     }
     if (nowNanos - lastPingNanos >= getTiming().getPingIntervalNanos()) {
@@ -205,6 +209,7 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
     closedKeys.removeEndedCalls();
     processFlushes();
     retryCalls();
+    admission.drainEntries();
   }
 
   void retryCalls() {
@@ -215,14 +220,15 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
 
   /** Fails the waiting flushes. Transactions that are still open must have been aborted. */
   void close() {
+    admission.drainEntries();
     processFlushes();
     writeSender.close();
   }
 
   @Override
   public void onWriteAcknowledged(Write write, long baseOffset) {
-    decisions.recordResponseTime(
-        write.transaction, loop.getMonotonicNanos() - write.routeNanos, write.sendCount > 1);
+    view.retries.recordResponseTime(
+        loop.getMonotonicNanos() - write.routeNanos, write.sendCount > 1);
     write.transaction.progress.setPositions(write, baseOffset);
     write.transaction.progress.lastAcknowledgementNanos = loop.getMonotonicNanos();
     write.transaction.progress.pendingWriteCount--;
@@ -345,8 +351,8 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
     if (!addParticipants(transaction, writes)) {
       return;
     }
+    credits.chargeFlush(transaction, writes);
     if (flush.commit()) {
-      destinations.addCall(requireNonNull(transaction.getCommitCall()), writes);
       decisions.attachCommit(transaction, writes);
     }
     long logTimeMillis = epochManager.estimateSequenceTimeMillis(nowNanos);
@@ -409,6 +415,9 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
     progress.writes.clear();
     transaction.releaseMemory(progress.pendingBytes);
     progress.pendingBytes = 0;
+    if (!progress.commitRequested) {
+      releaseCredit(transaction, /* isAnswered= */ true);
+    }
     long nowNanos = loop.getMonotonicNanos();
     checkDeadlines(transaction, nowNanos);
     if (progress.commitRequested && transaction.markCommitSent()) {
@@ -522,17 +531,7 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
   /** Meanwhile, a call that expires reports the commit without offsets. */
   private void confirmPositions(TransactionState transaction, Decision decision) {
     finishTransaction(transaction);
-    long startNanos = loop.getMonotonicNanos();
-    positions.locatePositions(
-        transaction,
-        () -> {
-          CommitCall call = transaction.getCommitCall();
-          if (call != null) {
-            call.recordResponseTime(
-                call.getMaxResponseNanos() + loop.getMonotonicNanos() - startNanos);
-          }
-          applyDecision(transaction, decision);
-        });
+    positions.locatePositions(transaction, () -> applyDecision(transaction, decision));
     transaction.setOutcome(
         new Committed(transaction.getHandle(), false, 1, transaction.progress.getPositions()));
   }
@@ -586,8 +585,14 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
 
   private void finishTransaction(TransactionState transaction) {
     transaction.progress.finished = true;
+    releaseCredit(transaction, /* isAnswered= */ true);
     decisions.finishRequest(transaction);
     registry.removeTransaction(transaction);
+  }
+
+  private void releaseCredit(TransactionState transaction, boolean isAnswered) {
+    credits.releaseCharges(transaction, isAnswered);
+    admission.scheduleDrain();
   }
 
   private void retryCall(KeyedCommitCall call) {
@@ -606,7 +611,7 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
       if (refusal.isRetriable() && refusal.getReason() != Unknown.Reason.DISK_FULL) {
         callsAwaitingRetry.addLast(call);
       } else {
-        call.expireCall(refusal.getReason(), String.valueOf(refusal.getMessage()));
+        call.refuseCall(refusal);
       }
     }
   }

@@ -27,6 +27,12 @@ final class TransactionProgress {
 
   int pendingWriteCount;
 
+  /** The flushes in the {@link AdmissionQueue}. */
+  int waitingFlushCount;
+
+  /** The credit that the unanswered flushes hold. */
+  final List<ProducerCredits.Charge> charges = new ArrayList<>(5);
+
   /** The writes that carry the commit request, until the shard acknowledges them. */
   List<Write> votingWrites = List.of();
 

@@ -8,7 +8,6 @@ import io.verdict.client.internal.ClientRuntime;
 import io.verdict.client.internal.KeyCreationTime;
 import io.verdict.client.internal.LogTimeEstimator;
 import io.verdict.protocol.net.Clock;
-import io.verdict.protocol.timing.ClientTiming;
 import io.verdict.protocol.transaction.KeyAge;
 import io.verdict.protocol.transaction.KeyHandle;
 import io.verdict.protocol.transaction.Shards;
@@ -43,12 +42,13 @@ final class TransactionRegistry {
   private static final RefusedException FENCED_REFUSAL =
       new RefusedException(
           Unknown.Reason.FENCED, "Another producer has opened the same transactional.id");
-  public static final RefusedException CONGESTION_REFUSAL =
+  public static final RefusedException CREDIT_REFUSAL =
       new RefusedException(
           Unknown.Reason.OVERLOADED,
           "Commit calls are arriving faster than the cluster completes them");
 
   final Clock clock;
+
   public final UUID clusterId;
   public final CallStatistics statistics = new CallStatistics();
   final LogTimeEstimator logTimeEstimator;
@@ -68,7 +68,9 @@ final class TransactionRegistry {
 
   private final Set<CommitCall> calls = new LinkedHashSet<>();
 
-  private final AdmissionController admission = new AdmissionController();
+  /** The keyed calls that have not begun their first attempt. */
+  private int waitingCallCount;
+
   private final long[] nextSequences;
   private volatile long producerId;
   private int epoch;
@@ -105,35 +107,40 @@ final class TransactionRegistry {
     synchronized (this) {
       int shard = selectShard(key);
       throwIfRefused(findAvailabilityError(shard));
-      throwIfRefused(findOverloadError(shard));
-      if (admission.isAnyBrokerSaturated(clock.getMonotonicNanos())) {
-        throw CONGESTION_REFUSAL;
-      }
+      throwIfRefused(findInFlightError());
+
       return addTransaction(shard, key, deadlineNanos);
     }
   }
 
-  /** Returns why a call with {@code key} would be refused now, or null. It reserves nothing. */
-  public @Nullable RefusedException findRefusal(String key) {
-    int shard = getKeyShard(key);
+  /** Returns why a call to {@code shard} would be refused now, or null. It reserves nothing. */
+  public @Nullable RefusedException findRefusal(int shard) {
     RefusedException error = findAvailabilityError(shard);
-    return error != null ? error : findOverloadError(shard);
+    return error != null ? error : findInFlightError();
   }
 
-  /** Admits {@code call} and begins its first attempt, or does neither. */
-  synchronized TransactionState beginFirstAttempt(KeyedCommitCall call) {
-    int shard = getKeyShard(call.handle.key());
-    throwIfRefused(findAvailabilityError(shard));
-    throwIfRefused(findOverloadError(shard));
-    addCall(call, shard);
-    return addTransaction(shard, call.handle.key(), call.getAttemptDeadlineNanos());
+  /** Gives {@code call} a slot until it ends, or throws {@link RefusedException}. */
+  public synchronized void addKeyedCall(KeyedCommitCall call) {
+    throwIfRefused(findRefusal(call.shard));
+    calls.add(call);
+    call.isWaiting = true;
+    waitingCallCount++;
   }
 
-  /** Begins a further attempt in the slot that {@code call} has held since its first. */
-  synchronized TransactionState beginNextAttempt(KeyedCommitCall call) {
-    int shard = getKeyShard(call.handle.key());
-    throwIfRefused(findAvailabilityError(shard));
-    return addTransaction(shard, call.handle.key(), call.getAttemptDeadlineNanos());
+  /** A first attempt was admitted with its call, so neither a close nor an outage refuses it. */
+  synchronized TransactionState beginAttempt(KeyedCommitCall call) {
+    if (!endWait(call)) {
+      throwIfRefused(findAvailabilityError(call.shard));
+    }
+    return addTransaction(call.shard, call.handle.key(), call.getAttemptDeadlineNanos());
+  }
+
+  /** Returns whether {@code call} was waiting for its first attempt. */
+  private boolean endWait(CommitCall call) {
+    boolean wasWaiting = call.isWaiting;
+    call.isWaiting = false;
+    waitingCallCount -= wasWaiting ? 1 : 0;
+    return wasWaiting;
   }
 
   synchronized void removeTransaction(TransactionState transaction) {
@@ -145,67 +152,19 @@ final class TransactionRegistry {
   }
 
   /** Returns false if the producer is closed. */
-  public synchronized boolean addCall(CommitCall call, int shard) {
+  public synchronized boolean addCall(CommitCall call) {
     if (!closed) {
       calls.add(call);
-      call.destinations = new int[] {AdmissionController.getShardDestination(shard)};
-      admission.addCall(clock.getMonotonicNanos());
-      admission.addDestination(call.destinations[0]);
     }
     return !closed;
   }
 
-  /** Counts {@code call} at the brokers of its first attempt. Returns whether any has a limit. */
-  synchronized boolean addDestinations(CommitCall call, int[] brokerDestinations) {
-    if (call.destinations.length == 1) {
-      Arrays.sort(brokerDestinations);
-      int[] destinations = Arrays.copyOf(call.destinations, 1 + brokerDestinations.length);
-      int count = 1;
-      for (int destination : brokerDestinations) {
-        if (destination != destinations[count - 1]) {
-          destinations[count++] = destination;
-          admission.addDestination(destination);
-        }
-      }
-      call.destinations =
-          count == destinations.length ? destinations : Arrays.copyOf(destinations, count);
-    }
-    return admission.hasBrokerLimit(clock.getMonotonicNanos());
-  }
-
   synchronized void removeCall(CommitCall call, Outcome outcome) {
-    if (!calls.remove(call)) {
-      if (outcome instanceof Unknown) {
-        statistics.recordRefusal();
-      }
-      return;
+    if (calls.remove(call) && !endWait(call)) {
+      statistics.recordCall(clock.getMonotonicNanos() - call.startNanos, outcome);
+    } else if (outcome instanceof Unknown) {
+      statistics.recordRefusal();
     }
-    long nowNanos = clock.getMonotonicNanos();
-    statistics.recordCall(nowNanos - call.startNanos, outcome);
-    long responseNanos =
-        nowNanos >= call.deadlineNanos ? nowNanos - call.startNanos : call.getMaxResponseNanos();
-    if (responseNanos >= 0) {
-      admission.recordResponse(call.destinations, responseNanos, nowNanos);
-    }
-    admission.removeCall(call.destinations);
-    call.destinations = AdmissionController.NO_DESTINATIONS;
-  }
-
-  synchronized boolean isSaturated(int destination) {
-    return admission.isSaturated(destination, clock.getMonotonicNanos());
-  }
-
-  synchronized void setTiming(ClientTiming timing) {
-    admission.setTiming(timing);
-  }
-
-  /** Records that a shard has no quorum, so the application may be building a backlog. */
-  synchronized void recordOutage(int shard) {
-    admission.restartShard(shard, clock.getMonotonicNanos());
-  }
-
-  synchronized void pauseShard(int shard, long pauseNanos) {
-    admission.pauseShard(shard, clock.getMonotonicNanos() + pauseNanos);
   }
 
   /** Returns {@code Long.MAX_VALUE} without calls. They are not in the order of their deadlines. */
@@ -340,11 +299,11 @@ final class TransactionRegistry {
     return "The unwritten records exceed buffer.memory=" + maxMemoryBytes;
   }
 
-  private int getKeyShard(String key) {
+  int getKeyShard(String key) {
     return Shards.getKeyShard(key, shardCount);
   }
 
-  private int selectShard(@Nullable String key) {
+  public int selectShard(@Nullable String key) {
     return key == null ? Shards.getHomeShard(producerId, shardCount) : getKeyShard(key);
   }
 
@@ -362,15 +321,10 @@ final class TransactionRegistry {
     return diskFullFlags.get(shard) != 0 ? diskFullRefusals[shard] : null;
   }
 
-  private synchronized @Nullable RefusedException findOverloadError(int shard) {
-    if (Math.max(transactions.size(), calls.size()) >= maxInFlightCount) {
-      return inFlightRefusal;
-    }
-    long nowNanos = clock.getMonotonicNanos();
-    boolean isSaturated =
-        admission.isProducerSaturated(nowNanos)
-            || admission.isSaturated(AdmissionController.getShardDestination(shard), nowNanos);
-    return isSaturated ? CONGESTION_REFUSAL : null;
+  private synchronized @Nullable RefusedException findInFlightError() {
+    return Math.max(transactions.size() + waitingCallCount, calls.size()) >= maxInFlightCount
+        ? inFlightRefusal
+        : null;
   }
 
   private static void throwIfRefused(@Nullable RefusedException refusal) {

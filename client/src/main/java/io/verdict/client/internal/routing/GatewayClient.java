@@ -51,7 +51,7 @@ public final class GatewayClient implements GatewayPool.Owner {
     /** Called after the description or the metadata changed, with the affected partitions. */
     void onMetadataChange(int[] changedGroupIds);
 
-    default void onQuorumLease() {}
+    default void onGatewayStatus(GatewayStatus status) {}
 
     /** Called after the requests to leaders with a new route have been resent. */
     default void onRouteChange() {}
@@ -335,7 +335,7 @@ public final class GatewayClient implements GatewayPool.Owner {
         diskFullFlags[lease.shard()] = lease.diskFull();
       }
     }
-    listener.onQuorumLease();
+    listener.onGatewayStatus(status);
   }
 
   private void checkGateways() {

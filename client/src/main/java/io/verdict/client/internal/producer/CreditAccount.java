@@ -1,0 +1,207 @@
+package io.verdict.client.internal.producer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.verdict.protocol.timing.CreditTiming;
+
+/**
+ * A producer's work in flight to one destination, or to all, and its credit there. The credit is a
+ * credit time's worth of the throughput that answers have shown, plus a share of the gateway's
+ * pool. Work is measured in bytes, with a fixed cost per call and record. Confined to the event
+ * loop, except for {@link #isRefusing} and {@link #reserveCredit}.
+ */
+final class CreditAccount {
+  private static final double THROUGHPUT_RISE_NANOS = (double) MILLISECONDS.toNanos(500);
+  private static final double MEAN_IN_FLIGHT_NANOS = (double) MILLISECONDS.toNanos(250);
+
+  private static final double THROUGHPUT_MEMORY_NANOS = (double) MILLISECONDS.toNanos(4_000);
+
+  /** A longer time without an answer is a stall, which says nothing about the capacity. */
+  private static final long STALL_NANOS = MILLISECONDS.toNanos(300);
+
+  /** The time in which unused credit repays a debt. */
+  private static final double DEBT_NANOS = (double) MILLISECONDS.toNanos(250);
+
+  /** The throughput that can be added to the mean work in flight without a wait. */
+  private static final double HEADROOM_NANOS = (double) MILLISECONDS.toNanos(300);
+
+  /** The pool share counts as the throughput of this time. */
+  private static final double POOL_NANOS = (double) MILLISECONDS.toNanos(1_000);
+
+  enum Scope {
+    /** Limits how fast all work in flight grows, and its amount only under load. */
+    TOTAL,
+    DESTINATION
+  }
+
+  private final Scope scope;
+  private long creditNanos;
+  private boolean isReduced;
+  private long updateNanos;
+
+  /** When a charge was last answered, or added as the only one. */
+  private long progressNanos;
+
+  private long answerNanos;
+  private int chargeCount;
+  private long inFlightBytes;
+  private double meanInFlightBytes;
+
+  // In bytes per nanosecond.
+  private double recentThroughput;
+  private double lastingThroughput;
+
+  /** What a single charge above the limit has used in advance. */
+  private double debtBytes;
+
+  private double limitBytes;
+  private long overloadEndNanos = Long.MIN_VALUE;
+
+  /** The credit that is left during an overload, and otherwise the maximum. */
+  private volatile long availableBytes = Long.MAX_VALUE;
+
+  private volatile boolean hasRefused;
+
+  CreditAccount(Scope scope, long creditNanos, long nowNanos) {
+    this.scope = scope;
+    this.creditNanos = creditNanos;
+    updateNanos = nowNanos;
+  }
+
+  private void advanceTime(long nowNanos) {
+    double elapsedNanos = (double) (nowNanos - updateNanos);
+    if (elapsedNanos > 0) {
+      long decayEndNanos =
+          chargeCount == 0 ? nowNanos : Math.min(nowNanos, progressNanos + STALL_NANOS);
+      double decayNanos = (double) Math.max(0, decayEndNanos - updateNanos);
+      updateNanos = nowNanos;
+      recentThroughput *= THROUGHPUT_RISE_NANOS / (THROUGHPUT_RISE_NANOS + elapsedNanos);
+      lastingThroughput *= THROUGHPUT_MEMORY_NANOS / (THROUGHPUT_MEMORY_NANOS + decayNanos);
+      meanInFlightBytes +=
+          (inFlightBytes - meanInFlightBytes)
+              * elapsedNanos
+              / (MEAN_IN_FLIGHT_NANOS + elapsedNanos);
+      if (chargeCount == 1 || inFlightBytes < limitBytes) {
+        debtBytes =
+            Math.max(0, debtBytes + (inFlightBytes - limitBytes) * elapsedNanos / DEBT_NANOS);
+      }
+    }
+  }
+
+  /** Returns the bytes per nanosecond that were answered. It rises fast, and falls slowly. */
+  double getThroughput() {
+    return Math.max(recentThroughput, lastingThroughput);
+  }
+
+  /** Returns a measure of this account's part of the producer's work. */
+  double getWeight() {
+    return getThroughput() + inFlightBytes / THROUGHPUT_MEMORY_NANOS;
+  }
+
+  long getCreditNanos() {
+    return creditNanos;
+  }
+
+  void setCreditNanos(long newCreditNanos) {
+    creditNanos = newCreditNanos;
+  }
+
+  /** Returns whether load has reduced the credit time by more than half. */
+  boolean isReduced() {
+    return isReduced;
+  }
+
+  /** Must precede {@link #hasCredit} and the methods about overloads. */
+  void updateLimit(long poolShareBytes, CreditTiming timing, long nowNanos) {
+    advanceTime(nowNanos);
+    long maxCreditNanos = timing.getMaxCreditNanos();
+    // A bottleneck that no node reports, such as the uplink, still gets a bounded queue.
+    long effectiveNanos =
+        isOverloaded() ? Math.min(creditNanos, timing.getOverloadedCreditNanos()) : creditNanos;
+    isReduced = effectiveNanos < maxCreditNanos / 2;
+    double poolThroughput = poolShareBytes / POOL_NANOS;
+    if (scope == Scope.DESTINATION) {
+      // A loaded destination is one of several that divide the pool share.
+      limitBytes =
+          (getThroughput() + poolThroughput * effectiveNanos / maxCreditNanos) * effectiveNanos;
+    } else {
+      limitBytes = meanInFlightBytes + getThroughput() * HEADROOM_NANOS + poolShareBytes;
+      if (isReduced) {
+        limitBytes = Math.min(limitBytes, (getThroughput() + poolThroughput) * effectiveNanos);
+      }
+    }
+    if (!isReduced) {
+      debtBytes = 0;
+    }
+  }
+
+  /** Any credit admits a charge of any size, so that every legal size gets a grant. */
+  boolean hasCredit() {
+    return inFlightBytes + debtBytes < limitBytes;
+  }
+
+  void addCharge(long costBytes, long nowNanos) {
+    advanceTime(nowNanos);
+    if (chargeCount++ == 0) {
+      progressNanos = nowNanos;
+    }
+    inFlightBytes += costBytes;
+  }
+
+  /** Only an answer shows that the cluster can serve that much. */
+  void removeCharge(long costBytes, boolean isAnswered, long nowNanos) {
+    advanceTime(nowNanos);
+    chargeCount--;
+    inFlightBytes -= costBytes;
+    if (isAnswered) {
+      answerNanos = nowNanos;
+      progressNanos = nowNanos;
+      recentThroughput += costBytes / THROUGHPUT_RISE_NANOS;
+      lastingThroughput += costBytes / THROUGHPUT_MEMORY_NANOS;
+    }
+  }
+
+  boolean hasStalledWith(CreditAccount other) {
+    long stallNanos = progressNanos + STALL_NANOS;
+    return updateNanos > stallNanos && other.answerNanos <= stallNanos;
+  }
+
+  /** Returns whether calls without credit are refused without a wait. */
+  boolean isOverloaded() {
+    return updateNanos < overloadEndNanos;
+  }
+
+  void markOverloaded(long memoryNanos) {
+    overloadEndNanos = updateNanos + memoryNanos;
+  }
+
+  /** Tells application threads what is left after {@code waitingBytes}. */
+  void publishCredit(long waitingBytes, long memoryNanos) {
+    if (hasRefused) {
+      hasRefused = false;
+      markOverloaded(memoryNanos);
+    }
+    availableBytes =
+        isOverloaded()
+            ? (long) Math.ceil(limitBytes - inFlightBytes - debtBytes) - waitingBytes
+            : Long.MAX_VALUE;
+  }
+
+  /** Returns whether a call must be refused now, and then prolongs the overload. */
+  boolean isRefusing() {
+    boolean isRefusing = availableBytes <= 0;
+    if (isRefusing && !hasRefused) {
+      hasRefused = true;
+    }
+    return isRefusing;
+  }
+
+  /**
+   * Lets {@link #isRefusing} see a call before the event loop does. A lost update only moves a
+   * refusal to the loop.
+   */
+  @SuppressWarnings("NonAtomicVolatileUpdate")
+  void reserveCredit(long costBytes) {
+    availableBytes -= costBytes;
+  }
+}

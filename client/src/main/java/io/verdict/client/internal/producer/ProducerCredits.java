@@ -1,0 +1,302 @@
+package io.verdict.client.internal.producer;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.verdict.client.internal.routing.GatewayClient;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.GatewayMessage.CreditGrant;
+import io.verdict.protocol.message.GatewayMessage.GatewayStatus;
+import io.verdict.protocol.message.GatewayMessage.QuorumLease;
+import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.protocol.net.Clock;
+import io.verdict.protocol.timing.CreditTiming;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntUnaryOperator;
+import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A producer's credit accounts: one per shard, one per event loop of a broker, and one for all of
+ * its work. See journal/decisions/credits.md. Confined to the event loop, except for the public
+ * methods.
+ */
+public final class ProducerCredits {
+  /** The CPU time of a flush and of a record, as the bytes that take as long. */
+  private static final int FIXED_COST_BYTES = 512;
+
+  /** For a gateway of release 0.3.0, which has no pool. */
+  private static final long DEFAULT_POOL_SHARE_BYTES = 1 << 20;
+
+  /** What one flush has taken from one account. */
+  record Charge(CreditAccount account, long costBytes) {}
+
+  private final Clock clock;
+  private final GatewayClient view;
+  private final CreditAccount total;
+  private final List<CreditAccount> shards = new ArrayList<>();
+  private final Long2ObjectHashMap<CreditAccount> brokersByLoop = new Long2ObjectHashMap<>();
+  private final Int2IntHashMap loopCountsByNodeId = new Int2IntHashMap(0);
+
+  /** The accounts that refuse calls, or did so recently. */
+  private final List<CreditAccount> overloadedAccounts = new ArrayList<>();
+
+  /** By partition, a copy for application threads, which exists while a broker is overloaded. */
+  private final Map<String, CreditAccount[]> accountsByTopic = new ConcurrentHashMap<>();
+
+  private volatile List<CreditAccount> overloadedBrokers = List.of();
+  private CreditTiming timing;
+  private long poolShareBytes = DEFAULT_POOL_SHARE_BYTES;
+  private boolean hasReducedCredit;
+
+  ProducerCredits(Clock clock, GatewayClient view, int shardCount) {
+    this.clock = clock;
+    this.view = view;
+    timing = new CreditTiming(view.getTiming().base());
+    total = createAccount(CreditAccount.Scope.TOTAL);
+    for (int shard = 0; shard < shardCount; shard++) {
+      shards.add(createAccount(CreditAccount.Scope.DESTINATION));
+    }
+  }
+
+  static long computeCostBytes(List<SerializedRecord> records) {
+    long costBytes = FIXED_COST_BYTES;
+    for (SerializedRecord record : records) {
+      costBytes += FIXED_COST_BYTES + record.body().length;
+    }
+    return costBytes;
+  }
+
+  /** Returns whether an overload has left no credit for a call to {@code shard}. */
+  public boolean isRefusing(int shard) {
+    return total.isRefusing() || shards.get(shard).isRefusing();
+  }
+
+  public boolean hasOverloadedBroker() {
+    return !overloadedBrokers.isEmpty();
+  }
+
+  public boolean isAnyBrokerRefusing() {
+    return hasOverloadedBroker() && overloadedBrokers.stream().anyMatch(CreditAccount::isRefusing);
+  }
+
+  /** {@code selectPartition} maps the topic's partition count to a partition, or to a negative. */
+  public boolean isPartitionRefusing(String topic, IntUnaryOperator selectPartition) {
+    CreditAccount[] accounts = accountsByTopic.get(topic);
+    int partition = accounts == null ? -1 : selectPartition.applyAsInt(accounts.length);
+    return accounts != null
+        && partition >= 0
+        && partition < accounts.length
+        && accounts[partition].isRefusing();
+  }
+
+  /** Counts {@code records}, which are on their way to the event loop, in {@link #isRefusing}. */
+  public void reserveCredit(int shard, List<SerializedRecord> records) {
+    long costBytes = computeCostBytes(records);
+    total.reserveCredit(costBytes);
+    shards.get(shard).reserveCredit(costBytes);
+  }
+
+  /** Returns the work that the cluster has recently served in {@code durationNanos}. */
+  double estimateServedBytes(long durationNanos) {
+    return total.getThroughput() * (double) durationNanos + poolShareBytes;
+  }
+
+  /** Returns whether {@code account} has stalled, and all other work did so with it. */
+  boolean isPartOfGeneralStall(CreditAccount account) {
+    return account.hasStalledWith(total);
+  }
+
+  boolean isTotalOverloaded() {
+    return total.isOverloaded();
+  }
+
+  CreditTiming getTiming() {
+    return timing;
+  }
+
+  boolean hasTotalCredit() {
+    return hasCredit(total);
+  }
+
+  /** Returns an account without credit that a call with {@code records} needs, or null. */
+  @Nullable CreditAccount findShortage(int shard, List<SerializedRecord> records) {
+    if (!hasCredit(total)) {
+      return total;
+    }
+    if (!hasCredit(shards.get(shard))) {
+      return shards.get(shard);
+    }
+    for (SerializedRecord record : records) {
+      TopicMetadata topic = view.getMetadata().getTopic(record.topic());
+      if (topic == null) {
+        continue;
+      }
+      int[] groupIds = topic.groupIds();
+      if (hasOverloadedBroker() && !accountsByTopic.containsKey(record.topic())) {
+        accountsByTopic.put(
+            record.topic(),
+            Arrays.stream(groupIds).mapToObj(this::getLeaderAccount).toArray(CreditAccount[]::new));
+      }
+      int partition = record.selectPartition(groupIds.length);
+      boolean lacksCredit =
+          partition == SerializedRecord.NONE
+              ? Arrays.stream(groupIds).noneMatch(this::hasLeaderCredit)
+              : partition < groupIds.length && !hasLeaderCredit(groupIds[partition]);
+      if (lacksCredit) {
+        return getLeaderAccount(groupIds[Math.max(partition, 0)]);
+      }
+    }
+    return null;
+  }
+
+  boolean hasLeaderCredit(int groupId) {
+    return hasCredit(getLeaderAccount(groupId));
+  }
+
+  /** Records that a call got no credit from {@code account}. */
+  void markOverloaded(CreditAccount account) {
+    account.markOverloaded(timing.getOverloadMemoryNanos());
+    if (!overloadedAccounts.contains(account)) {
+      overloadedAccounts.add(account);
+      updateOverloadedBrokers();
+    }
+  }
+
+  void chargeFlush(TransactionState transaction, List<Write> writes) {
+    List<Charge> charges = transaction.progress.charges;
+    long totalBytes = FIXED_COST_BYTES;
+    for (Write write : writes) {
+      long costBytes =
+          requireNonNull(write.batch).length + (long) FIXED_COST_BYTES * write.recordIndexes.length;
+      addCharge(charges, getLeaderAccount(write.groupId), costBytes);
+      totalBytes += costBytes;
+    }
+    addCharge(charges, shards.get(transaction.id.shard()), totalBytes);
+    addCharge(charges, total, totalBytes);
+  }
+
+  /** Returns the credit of all flushes of {@code transaction}. */
+  void releaseCharges(TransactionState transaction, boolean isAnswered) {
+    long nowNanos = clock.getMonotonicNanos();
+    for (Charge charge : transaction.progress.charges) {
+      charge.account().removeCharge(charge.costBytes(), isAnswered, nowNanos);
+    }
+    transaction.progress.charges.clear();
+  }
+
+  /** Shows application threads the credit that is left in the overloaded accounts. */
+  void publishCredits(long waitingBytes) {
+    if (overloadedAccounts.isEmpty()) {
+      return;
+    }
+    for (CreditAccount account : overloadedAccounts) {
+      updateAccount(account);
+      account.publishCredit(account == total ? waitingBytes : 0, timing.getOverloadMemoryNanos());
+    }
+    if (overloadedAccounts.removeIf(account -> !account.isOverloaded())) {
+      updateOverloadedBrokers();
+    }
+  }
+
+  boolean hasOverloadedAccount() {
+    return !overloadedAccounts.isEmpty();
+  }
+
+  void applyMetadataChange() {
+    accountsByTopic.clear();
+  }
+
+  void applyGrants(GatewayStatus status) {
+    poolShareBytes =
+        status.poolShareBytes() > 0 ? status.poolShareBytes() : DEFAULT_POOL_SHARE_BYTES;
+    CreditTiming previousTiming = timing;
+    timing = new CreditTiming(view.getTiming().base());
+    if (status.grants().isEmpty() && !hasReducedCredit && timing.equals(previousTiming)) {
+      return;
+    }
+    hasReducedCredit = !status.grants().isEmpty();
+    long maxNanos = timing.getMaxCreditNanos();
+    brokersByLoop.values().forEach(account -> account.setCreditNanos(maxNanos));
+    shards.forEach(account -> account.setCreditNanos(maxNanos));
+    for (CreditGrant grant : status.grants()) {
+      loopCountsByNodeId.put(grant.nodeId(), grant.loopCount());
+      getLoopAccount(grant.nodeId(), grant.loopIndex())
+          .setCreditNanos(MILLISECONDS.toNanos(grant.creditMillis()));
+    }
+    for (QuorumLease lease : status.shards()) {
+      if (lease.creditMillis() > 0) {
+        shards.get(lease.shard()).setCreditNanos(MILLISECONDS.toNanos(lease.creditMillis()));
+      }
+    }
+    total.setCreditNanos(
+        Math.min(findMedianCreditNanos(shards), findMedianCreditNanos(brokersByLoop.values())));
+  }
+
+  /** Returns the lowest credit time that limits more than half of this producer's throughput. */
+  private long findMedianCreditNanos(Collection<CreditAccount> accounts) {
+    List<CreditAccount> sorted = new ArrayList<>(accounts);
+    sorted.forEach(this::updateAccount);
+    sorted.sort(Comparator.comparingLong(CreditAccount::getCreditNanos));
+    double remainder = sorted.stream().mapToDouble(CreditAccount::getWeight).sum() / 2;
+    for (CreditAccount account : sorted) {
+      remainder -= account.getWeight();
+      if (remainder < 0) {
+        return account.getCreditNanos();
+      }
+    }
+    return timing.getMaxCreditNanos();
+  }
+
+  private void addCharge(List<Charge> charges, CreditAccount account, long costBytes) {
+    account.addCharge(costBytes, clock.getMonotonicNanos());
+    charges.add(new Charge(account, costBytes));
+  }
+
+  private boolean hasCredit(CreditAccount account) {
+    updateAccount(account);
+    return account.hasCredit();
+  }
+
+  private void updateAccount(CreditAccount account) {
+    account.updateLimit(poolShareBytes, timing, clock.getMonotonicNanos());
+  }
+
+  private void updateOverloadedBrokers() {
+    overloadedBrokers =
+        overloadedAccounts.stream()
+            .filter(account -> account != total && !shards.contains(account))
+            .toList();
+    if (overloadedBrokers.isEmpty()) {
+      accountsByTopic.clear();
+    }
+  }
+
+  /** Partitions without a leader share accounts. */
+  private CreditAccount getLeaderAccount(int groupId) {
+    int leaderId = requireNonNull(view.getMetadata().getPartition(groupId)).leaderId();
+    int loopCount = loopCountsByNodeId.getOrDefault(leaderId, view.getLoopCount());
+    return getLoopAccount(leaderId, GroupIds.getLoopIndex(groupId, loopCount));
+  }
+
+  private CreditAccount getLoopAccount(int nodeId, int loopIndex) {
+    long key = CreditGrant.computeLoopKey(nodeId, loopIndex);
+    CreditAccount account = brokersByLoop.get(key);
+    if (account == null) {
+      account = createAccount(CreditAccount.Scope.DESTINATION);
+      brokersByLoop.put(key, account);
+    }
+    return account;
+  }
+
+  private CreditAccount createAccount(CreditAccount.Scope scope) {
+    return new CreditAccount(scope, timing.getMaxCreditNanos(), clock.getMonotonicNanos());
+  }
+}

@@ -1,0 +1,57 @@
+package io.verdict.protocol.timing;
+
+/**
+ * The durations of flow control. A <em>credit time</em> is how much of its recent throughput a
+ * producer may have in flight, so by Little's law it bounds the latency. See
+ * journal/decisions/credits.md.
+ */
+public record CreditTiming(Timing base) {
+  /** Returns the credit time of a loop without load, which spans a handover. */
+  public long getMaxCreditNanos() {
+    return 6 * getDurableResponseNanos();
+  }
+
+  /** Returns the credit time of a saturated loop, which still fills its batches. */
+  public long getMinCreditNanos() {
+    return getResponseNanos();
+  }
+
+  /** Returns the most that a destination keeps while calls are refused, whatever it grants. */
+  public long getOverloadedCreditNanos() {
+    return 2 * getDurableResponseNanos();
+  }
+
+  /** Returns the interval at which a loop repeats a reduced grant. */
+  public long getReportIntervalNanos() {
+    return getResponseNanos();
+  }
+
+  /** Returns for how long a reduced grant applies without a repetition. */
+  public long getGrantLifetimeNanos() {
+    return 3 * getDurableResponseNanos();
+  }
+
+  /** Returns how long a call may wait for credit. It spans a failover and the backlog's drain. */
+  public long getMaxWaitNanos(long creditNanos) {
+    return Math.min(creditNanos + 4 * getDurableResponseNanos(), PromiseLimits.COMMIT_NANOS / 2);
+  }
+
+  /** Returns the time after which a backlog of waiting calls must shrink, and block no others. */
+  public long getStandingBacklogNanos() {
+    return 2 * getDurableResponseNanos();
+  }
+
+  /** Returns for how long after a refusal the calls without credit are refused without a wait. */
+  public long getOverloadMemoryNanos() {
+    return 2 * getDurableResponseNanos();
+  }
+
+  /** A faster network or disk shortens neither the batches of a saturated loop nor a backlog. */
+  private long getResponseNanos() {
+    return Math.max(base.getResponseNanos(), Timing.DEFAULT.getResponseNanos());
+  }
+
+  private long getDurableResponseNanos() {
+    return Math.max(base.getDurableResponseNanos(), Timing.DEFAULT.getDurableResponseNanos());
+  }
+}

@@ -1,0 +1,104 @@
+package io.verdict.server.flow;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.verdict.protocol.cluster.ClusterClient;
+import io.verdict.protocol.timing.CreditTiming;
+import io.verdict.server.raft.LogStore;
+import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MemoryUse;
+
+/**
+ * Decides the credit time that one event loop grants, and reports a reduced one to every
+ * controller. It follows only the loop's own load, so neither a slow network nor a failover reduces
+ * it. See journal/decisions/credits.md.
+ */
+public final class CreditIssuer {
+  private static final int CHECKS_PER_REPORT = 4;
+
+  /** Doubles the credit in about a second. A faster return would let the queue oscillate. */
+  private static final double MAX_GROWTH_PER_CHECK = 1.04;
+
+  /**
+   * The CPU time of the work that waits for a saturated loop. The wait itself is no measure, since
+   * loops that share cores wait long for little work, and gain nothing from less of it.
+   */
+  private static final double SATURATED_WORK_NANOS = (double) MILLISECONDS.toNanos(4);
+
+  /** The lasting wait for syncs on a saturated disk. */
+  private static final double SATURATED_SYNC_NANOS = (double) MILLISECONDS.toNanos(40);
+
+  /** Limits what one stall adds to the mean wait for syncs. */
+  private static final long MAX_SYNC_SAMPLE_NANOS = MILLISECONDS.toNanos(60);
+
+  private static final int SYNC_SAMPLE_COUNT = 20;
+
+  /** A longer sync per byte of pending writes is the disk's latency, and no queue. */
+  private static final long MAX_SYNC_NANOS_PER_BYTE = 20;
+
+  private final LoopContext context;
+  private final ClusterClient cluster;
+  private final LogStore logStore;
+  private final CreditTiming timing;
+  private long creditNanos;
+  private long reportedCreditNanos;
+  private int checksSinceReport;
+
+  private double syncDelayNanos;
+
+  private CreditIssuer(LoopContext context, ClusterClient cluster, LogStore logStore) {
+    this.context = context;
+    this.cluster = cluster;
+    this.logStore = logStore;
+    timing = new CreditTiming(cluster.getTiming());
+    creditNanos = timing.getMaxCreditNanos();
+    reportedCreditNanos = creditNanos;
+  }
+
+  public static void startIssuer(LoopContext context, ClusterClient cluster, LogStore logStore) {
+    CreditIssuer issuer = new CreditIssuer(context, cluster, logStore);
+    context
+        .loop()
+        .scheduleRepeating(
+            issuer.timing.getReportIntervalNanos() / CHECKS_PER_REPORT, issuer::updateCredit);
+  }
+
+  private void updateCredit() {
+    sampleSyncDelay();
+    creditNanos = Math.min(computeCreditNanos(), (long) (creditNanos * MAX_GROWTH_PER_CHECK));
+    checksSinceReport++;
+    if (creditNanos == timing.getMaxCreditNanos()) {
+      reportedCreditNanos = creditNanos;
+      cluster.setCreditMillis(0);
+    } else if (checksSinceReport >= CHECKS_PER_REPORT || creditNanos < reportedCreditNanos / 2) {
+      checksSinceReport = 0;
+      reportedCreditNanos = creditNanos;
+      cluster.setCreditMillis((int) NANOSECONDS.toMillis(creditNanos));
+      cluster.pollControllers();
+    }
+  }
+
+  private void sampleSyncDelay() {
+    long maxNanos = MAX_SYNC_NANOS_PER_BYTE * context.getBudget(MemoryUse.WRITES).getUsedBytes();
+    long sampleNanos =
+        Math.min(logStore.getStallNanos(), Math.min(maxNanos, MAX_SYNC_SAMPLE_NANOS));
+    syncDelayNanos += (sampleNanos - syncDelayNanos) / SYNC_SAMPLE_COUNT;
+  }
+
+  private long computeCreditNanos() {
+    if (logStore.isBacklogged()
+        || context.getBudget(MemoryUse.WRITES).isHalfUsed()
+        || context.getBudget(MemoryUse.COMMITS).isHalfUsed()) {
+      return timing.getMinCreditNanos();
+    }
+    double workNanos = context.load().getQueueDelayNanos() * context.load().getUtilization();
+    double saturation =
+        Math.min(
+            1, Math.max(workNanos / SATURATED_WORK_NANOS, syncDelayNanos / SATURATED_SYNC_NANOS));
+    // The cube leaves the full credit to a loop below 40% of the saturation.
+    return Math.min(
+        timing.getMaxCreditNanos(),
+        (long) (timing.getMinCreditNanos() / (saturation * saturation * saturation)));
+  }
+}
