@@ -51,7 +51,9 @@ public final class CutServer {
 
   private void handleRequest(Connection connection, TakeCut request) {
     int version = cluster.getMetadata().getClusterVersion();
-    if (!cluster.isMetadataCaughtUp() || waitingRequests.size() >= MAX_WAITING_COUNT) {
+    if (!cluster.isMetadataCaughtUp()
+        || cluster.getMetadata().getVersion() == 0
+        || waitingRequests.size() >= MAX_WAITING_COUNT) {
       connection.send(
           new Refusal(
               request.requestId(),
