@@ -1,9 +1,9 @@
 package io.verdict.server.coordinator.store;
 
+import com.google.common.primitives.Ints;
 import com.google.common.collect.Iterators;
 import io.verdict.runtime.KeyValueStore.Entry;
 import io.verdict.server.coordinator.format.StoreSchema;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -15,151 +15,170 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sorted map of one table's unflushed entries. Digests are uniformly distributed, so hashing them
- * by their leading bits keeps their order, and an insert costs about two cache misses where a skip
- * list costs twenty. They share one array, which the collector need not trace. All other entries
- * are in a tree.
+ * A sorted map of one table's unflushed entries. Few of them are ever read, so a digest is only
+ * appended to the bucket of its first byte, which misses no cache. A bucket is searched linearly,
+ * and sorted within the processor's cache when it is iterated. All other entries are in a tree.
  */
 final class WriteBuffer {
   static final Comparator<Entry> KEY_ORDER =
-      Comparator.comparing(Entry::key, Arrays::compareUnsigned);
+      (left, right) -> Arrays.compareUnsigned(left.key(), right.key());
+
+  private static final int BUCKET_COUNT = 256;
 
   /** Further entries go to the tree, so keys chosen to collide cannot slow lookups down. */
-  private static final int MAX_CHAIN_LENGTH = 16;
+  private static final int MAX_BUCKET_SIZE = 4_096;
 
-  // A node is the offset of the next one, the key, the length of the value, and the value.
-  private static final int KEY_OFFSET = Integer.BYTES;
-  private static final int LENGTH_OFFSET = KEY_OFFSET + StoreSchema.DIGEST_KEY_BYTES;
-  private static final int VALUE_OFFSET = LENGTH_OFFSET + 1;
-  private static final int NO_NODE = 0;
-
+  /** It takes precedence over the buckets. */
   private final NavigableMap<byte[], byte[]> tree = new TreeMap<>(Arrays::compareUnsigned);
-  private byte[] nodes = new byte[1 << 10];
-  private int endOffset = NO_NODE + 1;
-  private int nodeCount;
-  private int[] chainHeads = new int[1 << 4];
 
-  int getEntryCount() {
-    return nodeCount + tree.size();
+  private final @Nullable Bucket[] buckets = new Bucket[BUCKET_COUNT];
+  private boolean hasDigestInTree;
+  private int bucketEntryCount;
+
+  /** Entries in the order of their writes, each as its key, its value's length and its value. */
+  private static final class Bucket {
+    private static final int OFFSET_BITS = 24;
+    private static final long OFFSET_MASK = (1 << OFFSET_BITS) - 1;
+    private static final int VALUE_OFFSET = StoreSchema.DIGEST_KEY_BYTES + 1;
+
+    /** For each entry, the next 32 bits of its digest, and below them its offset in the data. */
+    private long[] references = new long[4];
+
+    private byte[] data = new byte[256];
+    private int size;
+    private int endOffset;
+
+    void addEntry(byte[] key, byte[] value) {
+      int offset = endOffset;
+      endOffset += VALUE_OFFSET + value.length;
+      if (endOffset > data.length) {
+        data = Arrays.copyOf(data, 2 * data.length);
+      }
+      if (size == references.length) {
+        references = Arrays.copyOf(references, 2 * size);
+      }
+      System.arraycopy(key, 0, data, offset, key.length);
+      data[offset + key.length] = (byte) value.length;
+      System.arraycopy(value, 0, data, offset + VALUE_OFFSET, value.length);
+      references[size++] = getPrefix(key) << OFFSET_BITS | offset;
+    }
+
+    byte @Nullable [] getValue(byte[] key) {
+      long prefix = getPrefix(key);
+      for (int index = size - 1; index >= 0; index--) {
+        if (references[index] >>> OFFSET_BITS == prefix) {
+          Entry entry = readEntry(references[index]);
+          if (Arrays.equals(entry.key(), key)) {
+            return entry.value();
+          }
+        }
+      }
+      return null;
+    }
+
+    /** Returns the latest entry of each key, in order. */
+    List<Entry> sortEntries() {
+      long[] sorted = Arrays.copyOf(references, size);
+      Arrays.sort(sorted);
+      List<Entry> entries = new ArrayList<>(size);
+      for (int start = 0, end; start < size; start = end) {
+        for (end = start + 1; end < size && sorted[end] >>> OFFSET_BITS == sorted[start] >>> OFFSET_BITS; ) {
+          end++;
+        }
+        if (end == start + 1) {
+          entries.add(readEntry(sorted[start]));
+        } else {
+          NavigableMap<byte[], Entry> latest = new TreeMap<>(Arrays::compareUnsigned);
+          Arrays.stream(sorted, start, end).mapToObj(this::readEntry).forEach(entry -> latest.put(entry.key(), entry));
+          entries.addAll(latest.values());
+        }
+      }
+      return entries;
+    }
+
+    private Entry readEntry(long reference) {
+      int offset = (int) (reference & OFFSET_MASK);
+      int valueOffset = offset + VALUE_OFFSET;
+      return new Entry(
+          Arrays.copyOfRange(data, offset, offset + StoreSchema.DIGEST_KEY_BYTES),
+          Arrays.copyOfRange(data, valueOffset, valueOffset + data[valueOffset - 1]));
+    }
+
+    private static long getPrefix(byte[] key) {
+      return Integer.toUnsignedLong(Ints.fromBytes(key[2], key[3], key[4], key[5]));
+    }
   }
 
-  /** A key that already has a node gets its new value in the tree, which takes precedence. */
+  /** Counts a key once for each value that it retains. */
+  int getEntryCount() {
+    return bucketEntryCount + tree.size();
+  }
+
   void putEntry(Entry entry) {
     byte[] key = entry.key();
-    byte[] value = entry.value();
-    if (!StoreSchema.isDigestKey(key)
-        || value.length > Byte.MAX_VALUE
-        || !acceptsNode(key)
-        || tree.containsKey(key)) {
-      tree.put(key, value);
-      return;
+    if (StoreSchema.isDigestKey(key)) {
+      Bucket bucket = buckets[getBucketIndex(key)];
+      if (bucket == null) {
+        bucket = new Bucket();
+        buckets[getBucketIndex(key)] = bucket;
+      }
+      if (entry.value().length <= Byte.MAX_VALUE && bucket.size < MAX_BUCKET_SIZE && !isDigestInTree(key)) {
+        bucket.addEntry(key, entry.value());
+        bucketEntryCount++;
+        return;
+      }
+      hasDigestInTree = true;
     }
-    int node = endOffset;
-    endOffset += VALUE_OFFSET + value.length;
-    if (endOffset > nodes.length) {
-      nodes = Arrays.copyOf(nodes, Math.multiplyExact(nodes.length, 2));
-    }
-    System.arraycopy(key, 0, nodes, node + KEY_OFFSET, key.length);
-    nodes[node + LENGTH_OFFSET] = (byte) value.length;
-    System.arraycopy(value, 0, nodes, node + VALUE_OFFSET, value.length);
-    linkNode(node);
-    if (++nodeCount > chainHeads.length) {
-      doubleChainCount();
-    }
+    tree.put(key, entry.value());
   }
 
   byte @Nullable [] getValue(byte[] key) {
-    byte[] value = tree.get(key);
-    if (value != null || !StoreSchema.isDigestKey(key)) {
-      return value;
+    if (!StoreSchema.isDigestKey(key) || isDigestInTree(key)) {
+      return tree.get(key);
     }
-    for (int node = chainHeads[getChainIndex(key, 0)]; node != NO_NODE; node = getNextNode(node)) {
-      if (hasKey(node, key)) {
-        return readEntry(node).value();
-      }
-    }
-    return null;
+    Bucket bucket = buckets[getBucketIndex(key)];
+    return bucket == null ? null : bucket.getValue(key);
   }
 
   /** Returns the entries from {@code firstKey} on, in order. It is valid until the next write. */
   Iterator<Entry> iterateEntries(byte[] firstKey) {
-    Iterator<Entry> nodeEntries =
+    Iterator<Entry> bucketEntries =
         Iterators.concat(
             Iterators.transform(
-                IntStream.range(findFirstChain(firstKey), chainHeads.length).iterator(),
-                chainIndex -> sortChain(chainIndex, firstKey).iterator()));
+                IntStream.range(findFirstBucket(firstKey), BUCKET_COUNT).iterator(),
+                index -> sortBucket(index, firstKey).iterator()));
     Iterator<Entry> treeEntries =
         Iterators.transform(
             tree.tailMap(firstKey).entrySet().iterator(),
             entry -> new Entry(entry.getKey(), entry.getValue()));
-    return Iterators.mergeSorted(List.of(nodeEntries, treeEntries), KEY_ORDER);
+    return Iterators.mergeSorted(List.of(bucketEntries, treeEntries), KEY_ORDER);
   }
 
-  private int findFirstChain(byte[] firstKey) {
-    byte[] paddedKey = Arrays.copyOf(firstKey, StoreSchema.DIGEST_KEY_BYTES);
+  private static int findFirstBucket(byte[] firstKey) {
+    byte[] paddedKey = Arrays.copyOf(firstKey, 2);
     int order = Byte.compareUnsigned(paddedKey[0], StoreSchema.IDEMPOTENCY_KEY);
     if (order == 0) {
-      return getChainIndex(paddedKey, 0);
+      return getBucketIndex(paddedKey);
     }
-    return order < 0 ? 0 : chainHeads.length;
+    return order < 0 ? 0 : BUCKET_COUNT;
   }
 
-  private List<Entry> sortChain(int chainIndex, byte[] firstKey) {
-    List<Entry> entries = new ArrayList<>(2);
-    for (int node = chainHeads[chainIndex]; node != NO_NODE; node = getNextNode(node)) {
-      Entry entry = readEntry(node);
-      if (Arrays.compareUnsigned(entry.key(), firstKey) >= 0 && !tree.containsKey(entry.key())) {
-        entries.add(entry);
-      }
+  private List<Entry> sortBucket(int index, byte[] firstKey) {
+    Bucket bucket = buckets[index];
+    if (bucket == null) {
+      return List.of();
     }
-    entries.sort(KEY_ORDER);
+    List<Entry> entries = bucket.sortEntries();
+    entries.removeIf(entry -> Arrays.compareUnsigned(entry.key(), firstKey) < 0 || isDigestInTree(entry.key()));
     return entries;
   }
 
-  private boolean acceptsNode(byte[] key) {
-    int length = 0;
-    for (int node = chainHeads[getChainIndex(key, 0)]; node != NO_NODE; node = getNextNode(node)) {
-      if (hasKey(node, key) || ++length == MAX_CHAIN_LENGTH) {
-        return false;
-      }
-    }
-    return true;
+  private boolean isDigestInTree(byte[] key) {
+    return hasDigestInTree && tree.containsKey(key);
   }
 
-  private void doubleChainCount() {
-    chainHeads = new int[2 * chainHeads.length];
-    for (int node = NO_NODE + 1; node < endOffset; node = getValueEnd(node)) {
-      linkNode(node);
-    }
-  }
-
-  private void linkNode(int node) {
-    int chainIndex = getChainIndex(nodes, node + KEY_OFFSET);
-    ByteBuffer.wrap(nodes).putInt(node, chainHeads[chainIndex]);
-    chainHeads[chainIndex] = node;
-  }
-
-  /** Returns the leading bits of the digest, which follows the key's type. */
-  private int getChainIndex(byte[] bytes, int keyOffset) {
-    return ByteBuffer.wrap(bytes).getInt(keyOffset + 1)
-        >>> (Integer.numberOfLeadingZeros(chainHeads.length) + 1);
-  }
-
-  private int getNextNode(int node) {
-    return ByteBuffer.wrap(nodes).getInt(node);
-  }
-
-  private int getValueEnd(int node) {
-    return node + VALUE_OFFSET + nodes[node + LENGTH_OFFSET];
-  }
-
-  private boolean hasKey(int node, byte[] key) {
-    return Arrays.equals(nodes, node + KEY_OFFSET, node + LENGTH_OFFSET, key, 0, key.length);
-  }
-
-  private Entry readEntry(int node) {
-    return new Entry(
-        Arrays.copyOfRange(nodes, node + KEY_OFFSET, node + LENGTH_OFFSET),
-        Arrays.copyOfRange(nodes, node + VALUE_OFFSET, getValueEnd(node)));
+  /** Returns the digest's first byte, which follows the key's type. */
+  private static int getBucketIndex(byte[] key) {
+    return Byte.toUnsignedInt(key[1]);
   }
 }
