@@ -157,6 +157,21 @@ public sealed interface CoordinatorMessage extends Message {
       long requestId, long producerId, int epoch, ErrorCode error, String principal)
       implements CoordinatorMessage, NodeOnly {}
 
+  /** Asks a leader for {@link OpenEpochs}. A refusal is not answered. Wire version 4. */
+  @Tag(160)
+  record ListOpenEpochs(long requestId, int shard) implements CoordinatorMessage, NodeOnly {}
+
+  /**
+   * Lists epochs of their home shard for which a {@link CheckProducer} that was sent with the
+   * request would have got no error. An omission says nothing. Wire version 4.
+   */
+  @Tag(161)
+  record OpenEpochs(long requestId, int shard, List<PrincipalEpochs> principals)
+      implements CoordinatorMessage, NodeOnly {}
+
+  /** The epochs that one principal has opened, in two arrays of equal length. */
+  record PrincipalEpochs(String principal, long[] producerIds, int[] epochs) {}
+
   /**
    * Fetches a shard's log time. At the home shard it also keeps the epoch from being closed as
    * idle.

@@ -34,6 +34,7 @@ import io.verdict.protocol.message.CoordinatorMessage.GetTransactionUsage;
 import io.verdict.protocol.message.CoordinatorMessage.IdleProducers;
 import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
 import io.verdict.protocol.message.CoordinatorMessage.KeyCoverageReport;
+import io.verdict.protocol.message.CoordinatorMessage.ListOpenEpochs;
 import io.verdict.protocol.message.CoordinatorMessage.LogTime;
 import io.verdict.protocol.message.CoordinatorMessage.LookupKey;
 import io.verdict.protocol.message.CoordinatorMessage.LookupKeyHandle;
@@ -396,6 +397,12 @@ public final class Coordinator {
                 Shards.getHomeShard(message.producerId(), shardCount),
                 leader -> leader.producers().checkProducer(connection, message),
                 error -> connection.send(ProducerManager.createRefusal(message, error))));
+    dispatcher.register(
+        ListOpenEpochs.class,
+        (connection, message) ->
+            runIfLeader(
+                message.shard(),
+                leader -> leader.epochLister().handleRequest(connection, message)));
     dispatcher.register(
         CloseProducer.class,
         (connection, message) ->

@@ -10,6 +10,7 @@ import io.verdict.server.coordinator.decision.ProducerDirectory;
 import io.verdict.server.coordinator.decision.TransactionManager;
 import io.verdict.server.coordinator.epoch.EpochAllocator;
 import io.verdict.server.coordinator.epoch.EpochEvictor;
+import io.verdict.server.coordinator.epoch.EpochLister;
 import io.verdict.server.coordinator.epoch.EpochPropagator;
 import io.verdict.server.coordinator.epoch.ProducerManager;
 import io.verdict.server.coordinator.key.KeyManager;
@@ -27,6 +28,7 @@ record ShardLeader(
     ProducerManager producers,
     EpochPropagator propagator,
     EpochEvictor evictor,
+    EpochLister epochLister,
     ProducerDirectory directory,
     CurrentTransactionFinder currentTransactions,
     LossAcknowledger losses,
@@ -65,6 +67,7 @@ record ShardLeader(
             new EpochAllocator(state, log, context.loop().getRandom())),
         propagator,
         evictor,
+        new EpochLister(state, log),
         new ProducerDirectory(state, store, log, transactions),
         new CurrentTransactionFinder(state, store, log, transactions),
         new LossAcknowledger(state, log),

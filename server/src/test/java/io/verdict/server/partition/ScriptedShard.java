@@ -3,7 +3,10 @@ package io.verdict.server.partition;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.CoordinatorMessage.CheckProducer;
 import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
+import io.verdict.protocol.message.CoordinatorMessage.ListOpenEpochs;
 import io.verdict.protocol.message.CoordinatorMessage.LogTime;
+import io.verdict.protocol.message.CoordinatorMessage.OpenEpochs;
+import io.verdict.protocol.message.CoordinatorMessage.PrincipalEpochs;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.message.CoordinatorMessage.RefreshProducer;
@@ -13,8 +16,10 @@ import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.write.ProducerEpoch;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** A model of the state log: the first decision wins, and only decisions are answered. */
@@ -24,6 +29,11 @@ public final class ScriptedShard {
   public final Map<ProducerEpoch, ErrorCode> producerErrors = new HashMap<>();
   public final ScriptedControllers controllers = new ScriptedControllers(this);
   public boolean isReachable = true;
+
+  /** The producers whose epoch 1 is in every list. */
+  public long[] listedProducerIds = {};
+
+  public int listCount;
   public int checkCount;
   public int inquiryCount;
 
@@ -66,6 +76,17 @@ public final class ScriptedShard {
           sender,
           new ProducerStatus(
               check.requestId(), check.producerId(), check.epoch(), error, Peer.ANONYMOUS));
+    } else if (message instanceof ListOpenEpochs request) {
+      listCount++;
+      long[] producerIds = listedProducerIds.clone();
+      int[] epochs = new int[producerIds.length];
+      Arrays.fill(epochs, 1);
+      connection.deliverMessage(
+          sender,
+          new OpenEpochs(
+              request.requestId(),
+              request.shard(),
+              List.of(new PrincipalEpochs(Peer.ANONYMOUS, producerIds, epochs))));
     } else if (message instanceof RefreshProducer refresh) {
       connection.deliverMessage(sender, new LogTime(refresh.shard(), getLogTimeMillis()));
     } else if (message instanceof InquireOutcome inquiry) {

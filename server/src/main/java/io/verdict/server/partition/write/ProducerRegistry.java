@@ -5,6 +5,8 @@ import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.cluster.RequestTable;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.CheckProducer;
+import io.verdict.protocol.message.CoordinatorMessage.OpenEpochs;
+import io.verdict.protocol.message.CoordinatorMessage.PrincipalEpochs;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
@@ -22,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +54,7 @@ public final class ProducerRegistry {
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
   private final RequestTable<ProducerEpoch, Check> checks;
+  private final Map<Integer, EpochListRequester> listRequestersByShard = new TreeMap<>();
   private long nextCheckId;
   private long nextEvictionNanos;
 
@@ -69,6 +73,12 @@ public final class ProducerRegistry {
      * opened. So the latest request does not identify the connection in use.
      */
     final List<Connection> connections = new ArrayList<>(0);
+
+    void recordAnswer(String owner, long answeredCheckId, long nowNanos) {
+      principal = owner;
+      checkId = Math.max(checkId, answeredCheckId);
+      checkNanos = nowNanos;
+    }
 
     void addConnection(Connection connection) {
       if (!connections.contains(connection)) {
@@ -106,6 +116,7 @@ public final class ProducerRegistry {
     this.writeBudget = context.getBudget(MemoryUse.WRITES);
     this.checks = RequestTable.createForLeaders(loop, cluster);
     this.recheckNanos = config.producerRecheckInterval().toNanos();
+    context.dispatcher().register(OpenEpochs.class, (leader, list) -> handleList(list));
   }
 
   /** Returns a value that separates the checks started so far from all later ones. */
@@ -210,15 +221,47 @@ public final class ProducerRegistry {
     switch (status.error()) {
       case NONE, PRODUCER_FENCED -> {
         Producer producer = producers.computeIfAbsent(key, unused -> createProducer());
-        producer.principal = status.principal();
+        producer.recordAnswer(status.principal(), check.id, loop.getMonotonicNanos());
         producer.isFenced |= status.error() == ErrorCode.PRODUCER_FENCED;
-        producer.checkId = check.id;
-        producer.checkNanos = loop.getMonotonicNanos();
         producer.lastUseNanos = loop.getActiveNanos();
         finishCheck(check, ErrorCode.NONE);
       }
       default -> finishCheck(check, status.error());
     }
+  }
+
+  /** Treats each listed epoch as checked. Epochs that nobody has used get half of the memory. */
+  private void handleList(OpenEpochs list) {
+    EpochListRequester requester = listRequestersByShard.get(list.shard());
+    if (requester == null || !requester.acceptList(list)) {
+      return;
+    }
+    Map<ProducerEpoch, String> principals = new LinkedHashMap<>();
+    for (PrincipalEpochs epochs : list.principals()) {
+      for (int index = 0; index < epochs.producerIds().length; index++) {
+        principals.put(
+            new ProducerEpoch(epochs.producerIds()[index], epochs.epochs()[index]),
+            epochs.principal());
+      }
+    }
+    long nowNanos = loop.getMonotonicNanos();
+    // A lookup would change the order of use.
+    producers.forEach(
+        (key, producer) -> {
+          String principal = principals.remove(key);
+          if (principal != null) {
+            producer.recordAnswer(principal, list.requestId(), nowNanos);
+          }
+        });
+    principals.forEach(
+        (key, principal) -> {
+          if (!producerBudget.isHalfUsed()) {
+            Producer producer = createProducer();
+            producer.recordAnswer(principal, list.requestId(), nowNanos);
+            producer.lastUseNanos = loop.getActiveNanos();
+            producers.put(key, producer);
+          }
+        });
   }
 
   private Producer createProducer() {
@@ -231,6 +274,7 @@ public final class ProducerRegistry {
     checks
         .removeRequests(check -> nowNanos - check.startNanos >= timeoutNanos)
         .forEach(check -> finishCheck(check, ErrorCode.NO_QUORUM));
+    listRequestersByShard.values().forEach(requester -> requester.renewList(recheckNanos));
     if (nowNanos >= nextEvictionNanos) {
       nextEvictionNanos = nowNanos + recheckNanos;
       expireAnswers(nowNanos);
@@ -296,9 +340,14 @@ public final class ProducerRegistry {
     }
     producerBudget.reserveBytes(PRODUCER_BYTES);
     Check check = new Check(nextCheckId++, loop.getMonotonicNanos());
+    int homeShard = getHomeShard(key);
+    listRequestersByShard
+        .computeIfAbsent(
+            homeShard, shard -> new EpochListRequester(shard, loop, cluster, () -> nextCheckId++))
+        .countCheck();
     checks.addRequest(
         key,
-        getHomeGroupId(key),
+        GroupIds.getShardGroupId(homeShard),
         new CheckProducer(check.id, key.producerId(), key.epoch()),
         check);
     return check;
@@ -314,8 +363,8 @@ public final class ProducerRegistry {
     return new TransactionTiming(cluster.getTiming());
   }
 
-  private int getHomeGroupId(ProducerEpoch key) {
+  private int getHomeShard(ProducerEpoch key) {
     int shardCount = Objects.requireNonNull(cluster.getDescription()).shardCount();
-    return GroupIds.getShardGroupId(Shards.getHomeShard(key.producerId(), shardCount));
+    return Shards.getHomeShard(key.producerId(), shardCount);
   }
 }

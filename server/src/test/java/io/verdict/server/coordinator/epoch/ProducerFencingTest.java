@@ -9,9 +9,12 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.CheckProducer;
 import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
 import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
+import io.verdict.protocol.message.CoordinatorMessage.ListOpenEpochs;
 import io.verdict.protocol.message.CoordinatorMessage.LogTime;
+import io.verdict.protocol.message.CoordinatorMessage.OpenEpochs;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
+import io.verdict.protocol.message.CoordinatorMessage.PrincipalEpochs;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
 import io.verdict.protocol.message.CoordinatorMessage.PropagateEpochs;
 import io.verdict.protocol.message.CoordinatorMessage.RefreshProducer;
@@ -343,5 +346,43 @@ class ProducerFencingTest extends CoordinatorFixture {
   private ProducerStatus checkProducer(ClientHost broker) {
     return cluster.runCall(
         broker, caller -> caller.checkProducer(producer.producerId(), producer.epoch()));
+  }
+
+  @Test
+  void listOmitsAnEpochThatIsFencedOrHasNotReachedEveryShard() {
+    ClientHost broker = cluster.startClient(ClusterClient.Role.NODE);
+    assertThat(listEpochs(broker))
+        .containsExactly(Map.entry(producer.producerId(), producer.epoch()));
+
+    simulator
+        .getNetwork()
+        .setInterceptor(
+            (source, target, message) ->
+                message instanceof PropagateEpochs propagation && propagation.shard() == OTHER_SHARD
+                    ? SimulatedNetwork.Interceptor.DROP
+                    : 0);
+    cluster.sendMessages(client, cluster.waitForLeader(HOME_SHARD), HOME_SHARD, createOpen(1));
+    simulator.runFor(Duration.ofMillis(200));
+    assertThat(listEpochs(broker)).isEmpty();
+
+    simulator.getNetwork().setInterceptor((source, target, message) -> 0);
+    simulator.runFor(Duration.ofSeconds(5));
+    OpenProducerResponse successor = client.getReceived(OpenProducerResponse.class).get(0);
+    assertThat(listEpochs(broker))
+        .containsExactly(Map.entry(successor.producerId(), successor.epoch()));
+  }
+
+  private Map<Long, Integer> listEpochs(ClientHost broker) {
+    broker.received().clear();
+    cluster.sendMessages(
+        broker, cluster.waitForLeader(HOME_SHARD), HOME_SHARD, new ListOpenEpochs(1, HOME_SHARD));
+    simulator.runFor(Duration.ofMillis(200));
+    Map<Long, Integer> epochs = new HashMap<>();
+    for (PrincipalEpochs listed : broker.getReceived(OpenEpochs.class).get(0).principals()) {
+      for (int index = 0; index < listed.epochs().length; index++) {
+        epochs.put(listed.producerIds()[index], listed.epochs()[index]);
+      }
+    }
+    return epochs;
   }
 }

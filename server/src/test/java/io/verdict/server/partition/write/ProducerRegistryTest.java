@@ -13,7 +13,9 @@ import io.verdict.server.partition.RecordingConnection;
 import io.verdict.server.partition.ScriptedProducer;
 import io.verdict.server.runtime.MemoryUse;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The registry keeps live producers, whatever their connections do, and evicts the others. */
@@ -89,5 +91,53 @@ class ProducerRegistryTest {
     }
 
     assertThat(fixture.shard.abortReasons).isEmpty();
+  }
+
+  @Test
+  void checksOnlyTheProducersThatNoListHasNamed() {
+    writeFromListedProducers(200);
+    assertThat(fixture.shard.checkCount).isEqualTo(16);
+    assertThat(fixture.shard.listCount).isEqualTo(1);
+
+    producer.commitValues("unlisted");
+    assertThat(fixture.shard.checkCount).isEqualTo(17);
+  }
+
+  @Test
+  void listsRenewOpenEpochsAndACheckFindsAFencedOne() {
+    writeFromListedProducers(200);
+    fixture.shard.listedProducerIds = Arrays.copyOf(fixture.shard.listedProducerIds, 199);
+    fixture.shard.producerErrors.put(
+        new ProducerEpoch(getListedId(199), 1), ErrorCode.PRODUCER_FENCED);
+
+    fixture.runForMillis(3 * RECHECK_MILLIS);
+
+    assertThat(fixture.shard.checkCount).isEqualTo(17);
+    ScriptedProducer fenced = new ScriptedProducer(fixture, getListedId(199), 1);
+    assertThat(fenced.sendAndWait(fenced.createWrite("a")).error())
+        .isEqualTo(ErrorCode.PRODUCER_FENCED);
+  }
+
+  @Test
+  void listLeavesMemoryForUnlistedProducers() {
+    fixture.restartWithLimit(MemoryUse.PRODUCER_CHECKS, 100L * ProducerRegistry.PRODUCER_BYTES);
+    writeFromListedProducers(20);
+
+    producer.commitValues("unlisted");
+
+    assertThat(fixture.readValues()).hasSize(21);
+  }
+
+  private void writeFromListedProducers(int count) {
+    fixture.shard.listedProducerIds =
+        IntStream.range(0, 200).mapToLong(ProducerRegistryTest::getListedId).toArray();
+    for (int index = 0; index < count; index++) {
+      new ScriptedProducer(fixture, getListedId(index), 1).commitValues("listed");
+    }
+  }
+
+  /** All have one home shard. */
+  private static long getListedId(int index) {
+    return 1_000L * (index + 1);
   }
 }
