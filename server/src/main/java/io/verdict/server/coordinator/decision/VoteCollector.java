@@ -30,7 +30,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VoteCollector {
   /** Each gateway has its own tally, because the producer may no longer hear an earlier one. */
-  private record TallyKey(TransactionId transactionId, long clientId) {}
+  private record TallyKey(TransactionId transactionId, long clientId) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof TallyKey key
+          && clientId == key.clientId
+          && transactionId.equals(key.transactionId);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * transactionId.hashCode() + Long.hashCode(clientId);
+    }
+  }
 
   /** A tally with its key, its request and its map entry, without its arrays. */
   private static final int TALLY_OVERHEAD_BYTES = 384;

@@ -10,7 +10,7 @@ public final class LogIndexBlock {
   static final int SIZE = 32;
   static final long HEAP_BYTES = 64 + Long.BYTES * SIZE;
 
-  private final long blockNumber;
+  final long blockNumber;
 
   /** 0 for an undecided sequence. */
   private final long[] logIndexes = new long[SIZE];

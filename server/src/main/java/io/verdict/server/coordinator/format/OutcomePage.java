@@ -19,7 +19,7 @@ public final class OutcomePage {
   private static final Decision COMMITTED_AT_UNKNOWN_INDEX =
       new Decision.Commit(Decision.UNKNOWN_INDEX);
 
-  private final long pageNumber;
+  final long pageNumber;
   private final BitSet decided = new BitSet();
   private final TreeMap<Integer, Decision> details = new TreeMap<>();
   private int decidedCount;

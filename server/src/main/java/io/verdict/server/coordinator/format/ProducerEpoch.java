@@ -28,6 +28,10 @@ public final class ProducerEpoch {
   private final Long2ObjectHashMap<LogIndexBlock> partialBlocks = new Long2ObjectHashMap<>();
   private long lastActivityMillis;
 
+  // The entries of the maps above that were written last. They save most lookups' cache misses.
+  private @Nullable OutcomePage currentPage;
+  private @Nullable LogIndexBlock currentBlock;
+
   /** The index of the entry that closed this epoch, or 0. */
   private long closeLogIndex;
 
@@ -90,7 +94,7 @@ public final class ProducerEpoch {
 
   /** Returns null if {@code sequence} is undecided or {@link #isStored}. */
   public @Nullable Decision getHeapDecision(long sequence) {
-    OutcomePage page = partialPages.get(OutcomePage.getPageNumber(sequence));
+    OutcomePage page = findPage(OutcomePage.getPageNumber(sequence));
     Decision decision = page == null ? null : page.getDecision(sequence);
     if (decision == null || !decision.isCommitted()) {
       return decision;
@@ -107,15 +111,20 @@ public final class ProducerEpoch {
   /** Returns the block that this index filled, which the caller must store, or else null. */
   public LogIndexBlock.@Nullable Image putLogIndex(long sequence, long logIndex) {
     long blockNumber = LogIndexBlock.getBlockNumber(sequence);
-    LogIndexBlock block = partialBlocks.get(blockNumber);
+    LogIndexBlock block =
+        currentBlock != null && currentBlock.blockNumber == blockNumber
+            ? currentBlock
+            : partialBlocks.get(blockNumber);
     if (block == null) {
       block = new LogIndexBlock(blockNumber);
       partialBlocks.put(blockNumber, block);
     }
     block.putLogIndex(sequence, logIndex);
     if (!block.isFull()) {
+      currentBlock = block;
       return null;
     }
+    currentBlock = null;
     partialBlocks.remove(blockNumber);
     return block.createImage();
   }
@@ -125,6 +134,7 @@ public final class ProducerEpoch {
     closeLogIndex = logIndex;
     List<LogIndexBlock.Image> blocks = createBlockImages();
     partialBlocks.clear();
+    currentBlock = null;
     return blocks;
   }
 
@@ -138,13 +148,13 @@ public final class ProducerEpoch {
   /** Returns whether {@code sequence} is decided and its page is in the store. */
   public boolean isStored(long sequence) {
     long pageNumber = OutcomePage.getPageNumber(sequence);
-    return !partialPages.containsKey(pageNumber) && storedPages.contains(pageNumber);
+    return findPage(pageNumber) == null && storedPages.contains(pageNumber);
   }
 
   /** Returns the page that this decision filled, which the caller must store, or else null. */
   public OutcomePage.@Nullable Image putDecision(long sequence, Decision decision) {
     long pageNumber = OutcomePage.getPageNumber(sequence);
-    OutcomePage page = partialPages.get(pageNumber);
+    OutcomePage page = findPage(pageNumber);
     if (page == null) {
       check(
           !storedPages.contains(pageNumber),
@@ -156,11 +166,19 @@ public final class ProducerEpoch {
     }
     page.putDecision(sequence, decision);
     if (!page.isFull()) {
+      currentPage = page;
       return null;
     }
+    currentPage = null;
     partialPages.remove(pageNumber);
     storedPages.add(Range.closedOpen(pageNumber, pageNumber + 1));
     return page.createImage();
+  }
+
+  private @Nullable OutcomePage findPage(long pageNumber) {
+    return currentPage != null && currentPage.pageNumber == pageNumber
+        ? currentPage
+        : partialPages.get(pageNumber);
   }
 
   /** Returns the highest decided sequence, or -1. */

@@ -71,6 +71,9 @@ public final class TransactionRegistry {
   }
 
   public @Nullable TransactionRegistration findRegistration(TransactionId id) {
+    if (heapBytes == 0) {
+      return null; // Native transactions have none.
+    }
     for (TransactionRegistration registration : getRegistrations(id.producerId())) {
       if (registration.transactionId().equals(id)) {
         return registration;
@@ -158,8 +161,10 @@ public final class TransactionRegistry {
   }
 
   void removeTransaction(TransactionId id) {
-    removeRegistration(id);
-    incompleteIds.remove(id);
+    if (heapBytes > 0) {
+      removeRegistration(id);
+      incompleteIds.remove(id);
+    }
   }
 
   private void removeRegistration(TransactionId id) {
