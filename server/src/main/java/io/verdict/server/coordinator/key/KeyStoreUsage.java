@@ -11,7 +11,7 @@ public record KeyStoreUsage(long storedBytes, double bytesPerDay, double remaini
   public static final KeyStoreUsage NONE = new KeyStoreUsage(0, 0, 0);
 
   /** The size before compression. Compactions make the files' own growth too uneven to use. */
-  private static final int BYTES_PER_KEY = 46;
+  private static final int BYTES_PER_KEY = 50;
 
   public static KeyStoreUsage estimateUsage(
       long storedBytes, double keysPerDay, CoordinatorConfig config) {

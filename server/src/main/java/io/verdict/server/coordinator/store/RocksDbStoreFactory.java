@@ -39,8 +39,13 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
 
   private static final int BLOOM_BITS_PER_KEY = 10;
 
-  /** More sorted runs lower the write amplification, but each adds a probe to every lookup. */
-  private static final int SORTED_RUN_TARGET = 8;
+  /**
+   * More sorted runs lower the write amplification, but each adds a probe to every lookup that
+   * passes the {@link KeyFilter}. See journal/experiments/batched-shards.md.
+   */
+  static final int SORTED_RUN_TARGET = 16;
+
+  private static final int MIN_MERGED_RUN_COUNT = 6;
 
   /**
    * A lookup whose filter is not cached reads one partition per sorted run. 64 KiB would save a
@@ -92,7 +97,7 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
             .setMaxSizeAmplificationPercent(Integer.MAX_VALUE)
             .setCompressionSizePercent(COMPRESSED_PERCENT)
             .setSizeRatio(25)
-            .setMinMergeWidth(4);
+            .setMinMergeWidth(MIN_MERGED_RUN_COUNT);
     databaseOptions =
         new DBOptions()
             .setCreateIfMissing(true)

@@ -1,7 +1,7 @@
 package io.verdict.server.coordinator.store;
 
-import com.google.common.primitives.Ints;
 import com.google.common.collect.Iterators;
+import com.google.common.primitives.Ints;
 import io.verdict.runtime.KeyValueStore.Entry;
 import io.verdict.server.coordinator.format.StoreSchema;
 import java.util.ArrayList;
@@ -82,14 +82,17 @@ final class WriteBuffer {
       Arrays.sort(sorted);
       List<Entry> entries = new ArrayList<>(size);
       for (int start = 0, end; start < size; start = end) {
-        for (end = start + 1; end < size && sorted[end] >>> OFFSET_BITS == sorted[start] >>> OFFSET_BITS; ) {
+        for (end = start + 1;
+            end < size && sorted[end] >>> OFFSET_BITS == sorted[start] >>> OFFSET_BITS; ) {
           end++;
         }
         if (end == start + 1) {
           entries.add(readEntry(sorted[start]));
         } else {
           NavigableMap<byte[], Entry> latest = new TreeMap<>(Arrays::compareUnsigned);
-          Arrays.stream(sorted, start, end).mapToObj(this::readEntry).forEach(entry -> latest.put(entry.key(), entry));
+          Arrays.stream(sorted, start, end)
+              .mapToObj(this::readEntry)
+              .forEach(entry -> latest.put(entry.key(), entry));
           entries.addAll(latest.values());
         }
       }
@@ -122,7 +125,9 @@ final class WriteBuffer {
         bucket = new Bucket();
         buckets[getBucketIndex(key)] = bucket;
       }
-      if (entry.value().length <= Byte.MAX_VALUE && bucket.size < MAX_BUCKET_SIZE && !isDigestInTree(key)) {
+      if (entry.value().length <= Byte.MAX_VALUE
+          && bucket.size < MAX_BUCKET_SIZE
+          && !isDigestInTree(key)) {
         bucket.addEntry(key, entry.value());
         bucketEntryCount++;
         return;
@@ -169,7 +174,8 @@ final class WriteBuffer {
       return List.of();
     }
     List<Entry> entries = bucket.sortEntries();
-    entries.removeIf(entry -> Arrays.compareUnsigned(entry.key(), firstKey) < 0 || isDigestInTree(entry.key()));
+    entries.removeIf(
+        entry -> Arrays.compareUnsigned(entry.key(), firstKey) < 0 || isDigestInTree(entry.key()));
     return entries;
   }
 

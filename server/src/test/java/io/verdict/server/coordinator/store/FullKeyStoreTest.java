@@ -107,9 +107,10 @@ class FullKeyStoreTest {
 
   @Test
   void postponedCompactionRunsOnceSpaceReturns() throws Exception {
-    fileSystem.limitUsableBytes(11 << 20);
-    for (int fileIndex = 0; fileIndex < 9; fileIndex++) {
-      if (fileIndex == 8) {
+    int runCount = RocksDbStoreFactory.SORTED_RUN_TARGET;
+    fileSystem.limitUsableBytes(22 << 20);
+    for (int fileIndex = 0; fileIndex <= runCount; fileIndex++) {
+      if (fileIndex == runCount) {
         fileSystem.freeSpace();
       }
       store.putEntries(TABLE_ID, createEntries(fileIndex));
@@ -117,11 +118,11 @@ class FullKeyStoreTest {
     }
 
     File storeDirectory = store.getFiles().getDirectory().toFile();
-    while (storeDirectory.list((parent, name) -> name.endsWith(".sst")).length >= 8) {
+    while (storeDirectory.list((parent, name) -> name.endsWith(".sst")).length >= runCount) {
       Thread.sleep(20);
     }
     assertThat(store.scanEntries(TABLE_ID, new byte[0], Integer.MAX_VALUE))
-        .hasSize(9 * ENTRY_COUNT);
+        .hasSize((runCount + 1) * ENTRY_COUNT);
   }
 
   /** A replica with {@code appliedIndex} 0 copies files, and any other one records. */
