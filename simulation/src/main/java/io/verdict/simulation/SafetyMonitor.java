@@ -10,7 +10,6 @@ import io.verdict.protocol.message.GatewayMessage.ClientResponse;
 import io.verdict.protocol.message.GatewayMessage.OutcomeBatch;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
-import io.verdict.protocol.message.OutcomeRows;
 import io.verdict.protocol.message.TunnelMessage.TunnelData;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.transaction.TransactionId;
@@ -59,7 +58,7 @@ final class SafetyMonitor {
     if (message instanceof ClientResponse response) {
       inspectMessage(MessageCodec.INSTANCE.decode(response.message()));
     } else if (message instanceof OutcomeBatch batch) {
-      OutcomeRows.expandBatch(batch, this::inspectMessage);
+      batch.listMessages().forEach(this::inspectMessage);
     } else if (message instanceof TunnelData data) {
       try {
         inspectMessage(MessageCodec.INSTANCE.decode(data.message()));

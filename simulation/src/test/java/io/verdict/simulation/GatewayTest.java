@@ -42,7 +42,6 @@ class GatewayTest {
 
   @BeforeEach
   void warmUpConnections() {
-    scenario.splitBatches();
     scenario.simulation.setInterceptor(
         (source, target, message) -> {
           SentMessage sent = new SentMessage(source, target, message);

@@ -41,7 +41,6 @@ class MarkedCommitTest {
     scenario.runFor(Duration.ofSeconds(1));
     survivor.killProcess();
     scenario.runFor(Duration.ofSeconds(3));
-    scenario.splitBatches();
     scenario.simulation.setInterceptor(
         (source, target, message) ->
             message instanceof PushOutcome push && (!hasMarker || push.groupId() == groupIds[1])

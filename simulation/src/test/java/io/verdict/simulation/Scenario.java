@@ -6,16 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.verdict.client.FinalOutcome;
 import io.verdict.protocol.message.ControllerMessage.AdminRequest;
 import io.verdict.protocol.message.ControllerMessage.OrderedAdminRequest;
-import io.verdict.protocol.message.GatewayMessage.CommitPart;
 import io.verdict.protocol.message.GatewayMessage.OutcomeBatch;
-import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
 import io.verdict.protocol.message.GatewayMessage.VoteBatch;
-import io.verdict.protocol.message.GatewayMessage.VotedRequest;
-import io.verdict.protocol.message.GatewayMessage.WriteVote;
-import io.verdict.protocol.message.Message;
-import io.verdict.protocol.message.OutcomeRows;
 import io.verdict.protocol.message.TunnelMessage.OpenTunnel;
-import io.verdict.protocol.message.VoteRows;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.server.controller.ControllerConfig;
 import io.verdict.server.node.ComponentConfigs;
@@ -26,9 +19,7 @@ import io.verdict.testkit.history.Event.Api;
 import io.verdict.testkit.history.Event.Result;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -78,36 +69,10 @@ final class Scenario {
     return scenario;
   }
 
-  /** Sends each vote, push and answer singly, so that it has its own interception and cost. */
+  /** Gives each vote, push and answer the cost of a message. */
   void splitBatches() {
-    network.setSplitter(
-        message -> {
-          List<Message> parts = new ArrayList<>();
-          if (message instanceof OutcomeBatch batch) {
-            OutcomeRows.expandBatch(batch, parts::add);
-          } else if (message instanceof VoteBatch batch) {
-            VoteRows.readVotes(
-                batch,
-                (id, clientId, partIndex, partCount, groupId, baseOffset, request) -> {
-                  // Only the request of part 0 is used.
-                  VotedRequest sender =
-                      Objects.requireNonNullElse(
-                          request, new VotedRequest(new byte[0], 0, 0, "", 0));
-                  parts.add(
-                      new WriteVote(
-                          id,
-                          new CommitPart(partIndex, partCount, sender.request()),
-                          baseOffset,
-                          new ReturnAddress(sender.gatewayId(), sender.loopIndex(), clientId),
-                          sender.principal(),
-                          sender.wireVersion(),
-                          groupId));
-                });
-          } else {
-            parts.add(message);
-          }
-          return parts;
-        });
+    network.splitBatches(
+        message -> message instanceof VoteBatch || message instanceof OutcomeBatch);
   }
 
   /** Returns {@code plan} with controllers that stay at or below {@code clusterVersion}. */

@@ -54,7 +54,6 @@ class SlowTransactionTest {
   /** Leaves the slow transaction open at offset 2. */
   @BeforeEach
   void flushTransaction() {
-    scenario.splitBatches();
     scenario.simulation.setInterceptor(
         (source, target, message) -> {
           messages.add(

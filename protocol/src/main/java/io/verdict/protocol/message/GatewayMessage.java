@@ -3,6 +3,7 @@ package io.verdict.protocol.message;
 import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.transaction.TransactionId;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -164,9 +165,15 @@ public sealed interface GatewayMessage extends Message {
    * @param requests one for each vote with part index 0, in their order
    */
   @Tag(60)
-  record VoteBatch(long[] rows, List<VotedRequest> requests) implements GatewayMessage, NodeOnly {
+  record VoteBatch(long[] rows, List<VotedRequest> requests)
+      implements GatewayMessage, NodeOnly, MessageBatch {
     public VoteBatch {
       VoteRows.checkRows(rows, requests.size());
+    }
+
+    @Override
+    public List<Message> listMessages() {
+      return VoteRows.listVotes(this);
     }
   }
 
@@ -182,7 +189,15 @@ public sealed interface GatewayMessage extends Message {
    * @param commitRows the answers for its producers
    */
   @Tag(61)
-  record OutcomeBatch(long[] pushRows, long[] commitRows) implements GatewayMessage, NodeOnly {}
+  record OutcomeBatch(long[] pushRows, long[] commitRows)
+      implements GatewayMessage, NodeOnly, MessageBatch {
+    @Override
+    public List<Message> listMessages() {
+      List<Message> messages = new ArrayList<>();
+      OutcomeRows.expandBatch(this, messages::add);
+      return messages;
+    }
+  }
 
   /** Follows the first {@code messageCount} votes and inquiries of a connection. Wire version 3. */
   @Tag(40)

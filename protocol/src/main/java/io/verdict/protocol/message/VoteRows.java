@@ -1,12 +1,14 @@
 package io.verdict.protocol.message;
 
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
+import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
 import io.verdict.protocol.message.GatewayMessage.VoteBatch;
 import io.verdict.protocol.message.GatewayMessage.VotedRequest;
 import io.verdict.protocol.message.GatewayMessage.WriteVote;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +90,27 @@ public final class VoteRows implements MessageBatcher {
           values[start + BASE_OFFSET],
           partIndex == 0 ? batch.requests().get(requestIndex++) : null);
     }
+  }
+
+  /** Only the vote of part 0 names its sender, since a shard of wire version 4 reads no other. */
+  static List<Message> listVotes(VoteBatch batch) {
+    List<Message> votes = new ArrayList<>();
+    readVotes(
+        batch,
+        (id, clientId, partIndex, partCount, groupId, baseOffset, request) -> {
+          VotedRequest sender =
+              Objects.requireNonNullElse(request, new VotedRequest(new byte[0], 0, 0, "", 0));
+          votes.add(
+              new WriteVote(
+                  id,
+                  new CommitPart(partIndex, partCount, sender.request()),
+                  baseOffset,
+                  new ReturnAddress(sender.gatewayId(), sender.loopIndex(), clientId),
+                  sender.principal(),
+                  sender.wireVersion(),
+                  groupId));
+        });
+    return votes;
   }
 
   static void checkRows(long[] values, int requestCount) {

@@ -69,12 +69,6 @@ final class SimulatedConnection implements Connection {
 
   @Override
   public void send(Message message) {
-    for (Message part : simulator.getNetwork().splitMessage(message)) {
-      sendFrame(part);
-    }
-  }
-
-  private void sendFrame(Message message) {
     if (closed) {
       return;
     }

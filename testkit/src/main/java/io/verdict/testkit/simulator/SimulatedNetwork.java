@@ -15,7 +15,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +54,7 @@ public final class SimulatedNetwork {
   private final Set<String> unpoweredHosts = new HashSet<>();
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private DelayRange defaultDelay = new DelayRange(50_000, 500_000);
-  private Function<Message, List<Message>> splitter = List::of;
+  private Predicate<Message> isSplit = message -> false;
   private Interceptor interceptor = (sourceHost, targetHost, message) -> 0;
   private int createdConnectionCount;
 
@@ -79,13 +78,9 @@ public final class SimulatedNetwork {
     sendDelayNanosByHost.put(host, delay.toNanos());
   }
 
-  /** Replaces each message with the results of {@code splitter}, which are intercepted singly. */
-  public void setSplitter(Function<Message, List<Message>> splitter) {
-    this.splitter = splitter;
-  }
-
-  List<Message> splitMessage(Message message) {
-    return splitter.apply(message);
+  /** Sends the matching batches as their parts, so that each part has the cost of a message. */
+  public void splitBatches(Predicate<Message> isSplit) {
+    this.isSplit = isSplit;
   }
 
   public void setInterceptor(Interceptor interceptor) {
@@ -207,7 +202,9 @@ public final class SimulatedNetwork {
     if (simulator.currentThread != null) {
       simulator.currentThread.exemptInstructions(InstructionCounter.count - startCount);
     }
-    return dropsPart ? parts : List.of(new InterceptedMessage(message, maxDelayNanos));
+    return dropsPart || isSplit.test(message)
+        ? parts
+        : List.of(new InterceptedMessage(message, maxDelayNanos));
   }
 
   void collectHandlers(SimulatedProcess process, List<Object> handlers) {

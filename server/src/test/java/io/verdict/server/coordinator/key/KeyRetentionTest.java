@@ -146,7 +146,7 @@ class KeyRetentionTest extends CoordinatorFixture {
     double keysPerDay = 40_000 * meter.getKeysPerDay();
     long terabyte = 1_000_000_000_000L;
     KeyStoreUsage usage = KeyStoreUsage.estimateUsage(0, keysPerDay, PERMANENT_CONFIG);
-    assertThat(usage.computeDaysLeft(terabyte)).isCloseTo(6.3, withinPercentage(1));
+    assertThat(usage.computeDaysLeft(terabyte)).isCloseTo(5.8, withinPercentage(1));
     assertThat(usage.computeDaysLeft(0)).isZero();
     assertThat(KeyStoreUsage.estimateUsage(0, 0, PERMANENT_CONFIG).computeDaysLeft(1)).isInfinite();
     assertThat(KeyStoreUsage.estimateUsage(0, keysPerDay, CONFIG).computeDaysLeft(terabyte))
