@@ -2,25 +2,23 @@ package io.verdict.server.runtime;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.math.IntMath;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.ClusterDescription;
-import java.math.RoundingMode;
 
 /**
  * The packet rate between one shard's leader and all brokers. The limit is its machine's, so the
- * rate falls while a controller leads more than its share of the shards.
+ * shards that a controller leads divide one rate, whatever the number of brokers and event loops.
  */
 public final class ShardPacketBudget implements ClusterView.Listener {
   /** 20,000 packets per second in each direction. */
-  private static final long BALANCED_INTERVAL_NANOS = 50_000;
+  private static final long CONTROLLER_INTERVAL_NANOS = 50_000;
 
-  /** 100,000 packets per second for all shards together, since more shards add no machines. */
-  private static final long CLUSTER_INTERVAL_NANOS = 10_000;
+  /** The shards of one event loop share packets, and a node has at most 8 loops by default. */
+  private static final int MAX_SHARE_COUNT = 8;
 
   private final ClusterView cluster;
-  private long intervalNanos = BALANCED_INTERVAL_NANOS;
+  private long intervalNanos = CONTROLLER_INTERVAL_NANOS;
 
   public ShardPacketBudget(ClusterView cluster) {
     this.cluster = cluster;
@@ -43,11 +41,6 @@ public final class ShardPacketBudget implements ClusterView.Listener {
       int leaderId = cluster.getLeaderId(GroupIds.getShardGroupId(shard));
       maxLedCount = Math.max(maxLedCount, leaderIds.add(leaderId, 1) + 1);
     }
-    int balancedCount =
-        IntMath.divide(
-            description.shardCount(), description.controllers().size(), RoundingMode.CEILING);
-    long balancedNanos =
-        Math.max(BALANCED_INTERVAL_NANOS, CLUSTER_INTERVAL_NANOS * description.shardCount());
-    intervalNanos = balancedNanos * maxLedCount / balancedCount;
+    intervalNanos = CONTROLLER_INTERVAL_NANOS * Math.min(maxLedCount, MAX_SHARE_COUNT);
   }
 }

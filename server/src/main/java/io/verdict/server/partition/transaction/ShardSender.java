@@ -58,7 +58,7 @@ public final class ShardSender implements ClusterView.Listener {
   private final LoopContext context;
   private final ClusterView cluster;
   private final ShardPacketBudget budget;
-  private final PacedSender<VoteRows> voteSender;
+  private final PacedSender<VoteRows> pacedSender;
   private final Map<Connection, CongestionWindow> windows = new LinkedHashMap<>();
 
   /** The queues that have messages, each by deduplication key and oldest first. */
@@ -74,7 +74,7 @@ public final class ShardSender implements ClusterView.Listener {
     cluster = context.cluster();
     queueBudget = context.getBudget(MemoryUse.SHARD_MESSAGES);
     budget = new ShardPacketBudget(cluster);
-    voteSender =
+    pacedSender =
         new PacedSender<>(context.loop(), VoteRows::new, connectionCount -> computeIntervalNanos());
   }
 
@@ -101,7 +101,7 @@ public final class ShardSender implements ClusterView.Listener {
     Map<Object, Request> queue = queues.get(route);
     if (queue == null) {
       Connection connection = findConnection(route);
-      if (connection == null || trySend(kind, connection, request)) {
+      if (connection == null || trySend(connection, request)) {
         return connection != null;
       }
       queue = new LinkedHashMap<>();
@@ -145,7 +145,7 @@ public final class ShardSender implements ClusterView.Listener {
     return cluster.getConnection(nodeId, groupId);
   }
 
-  private boolean trySend(Kind kind, Connection connection, Request request) {
+  private boolean trySend(Connection connection, Request request) {
 
     CongestionWindow window =
         windows.computeIfAbsent(
@@ -155,21 +155,19 @@ public final class ShardSender implements ClusterView.Listener {
     if (!connection.isWritable() || window.isFull()) {
       return false;
     }
-    writeMessage(kind, connection, request.getMessage());
+    writeMessage(connection, request.getMessage());
     request.onSent();
     if (window.recordMessage() && connection.isOpen()) {
-      writeMessage(kind, connection, window.createProbe());
+      writeMessage(connection, window.createProbe());
     }
     return true;
   }
 
-  private void writeMessage(Kind kind, Connection connection, Message message) {
+  private void writeMessage(Connection connection, Message message) {
     if (message instanceof WriteVote vote && connection.supportsVersion(Versions.V4)) {
-      voteSender.openBatch(connection).addVote(vote);
-    } else if (kind == Kind.VOTE) {
-      voteSender.sendMessage(connection, message);
+      pacedSender.openBatch(connection).addVote(vote);
     } else {
-      connection.send(message);
+      pacedSender.sendMessage(connection, message);
     }
   }
 
@@ -178,7 +176,7 @@ public final class ShardSender implements ClusterView.Listener {
     if (window != null) {
       window.applyReport(report);
       if (window.isProbeDue()) {
-        voteSender.sendMessage(connection, window.createProbe());
+        pacedSender.sendMessage(connection, window.createProbe());
       }
       drainQueues();
     }
@@ -189,7 +187,7 @@ public final class ShardSender implements ClusterView.Listener {
     windows.forEach(
         (connection, window) -> {
           if (window.isFull() && connection.isOpen()) {
-            voteSender.sendMessage(connection, window.createProbe());
+            pacedSender.sendMessage(connection, window.createProbe());
           }
         });
     drainQueues();
@@ -217,7 +215,7 @@ public final class ShardSender implements ClusterView.Listener {
 
   private boolean trySendOrDrop(Route route, Request request) {
     Connection connection = request.isNeeded() ? findConnection(route) : null;
-    return connection == null || trySend(route.kind, connection, request);
+    return connection == null || trySend(connection, request);
   }
 
   /** Gives every loop of every broker an equal share of a shard's packet rate. */
