@@ -117,6 +117,7 @@ public final class Broker {
             config,
             new LoopBudget(loop, writeBudget),
             new TailBuffer(),
+            loopContext.background(),
             stateBudgets,
             producers,
             new SequenceClock(loopContext.cluster()),

@@ -14,6 +14,7 @@ import io.verdict.server.partition.read.SearchQueue;
 import io.verdict.server.partition.transaction.TransactionMonitor;
 import io.verdict.server.partition.write.ProducerRegistry;
 import io.verdict.server.partition.write.SequenceClock;
+import io.verdict.server.runtime.BackgroundQueue;
 import io.verdict.server.runtime.LoopBudget;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ public record BrokerContext(
     BrokerConfig config,
     LoopBudget writeBudget,
     TailBuffer tails,
+    BackgroundQueue background,
     ReplicaSetBudgets stateBudgets,
     ProducerRegistry producers,
     SequenceClock sequenceClock,

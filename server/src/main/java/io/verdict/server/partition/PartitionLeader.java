@@ -335,11 +335,15 @@ public final class PartitionLeader {
                 request.kind().getSequenceCount(recordCount),
                 baseOffset)
             : null;
+    long nowNanos = context.loop().getMonotonicNanos();
+    if (request.kind().isTransactional()) {
+      context.background().recordCommitWrite(request.batch().length, nowNanos);
+    }
     pendingWrites.addItem(
         new PendingWrites.Item(
             lastWriteIndex,
             baseOffset,
-            context.loop().getMonotonicNanos(),
+            nowNanos,
             request.callback(),
             request.getProducerId(),
             sequenceState));

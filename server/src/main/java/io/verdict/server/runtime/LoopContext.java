@@ -17,7 +17,32 @@ public record LoopContext(
     Authorizer authorizer,
     LoopMetrics metrics,
     NodeMemory memory,
-    LoopLoad load) {
+    LoopLoad load,
+    BackgroundQueue background) {
+  private LoopContext(
+      NodeIdentity identity,
+      EventLoop loop,
+      int loopIndex,
+      int loopCount,
+      MessageDispatcher dispatcher,
+      ClusterView cluster,
+      Authorizer authorizer,
+      LoopMetrics metrics,
+      NodeMemory memory,
+      LoopLoad load) {
+    this(
+        identity,
+        loop,
+        loopIndex,
+        loopCount,
+        dispatcher,
+        cluster,
+        authorizer,
+        metrics,
+        memory,
+        load,
+        new BackgroundQueue(loop, load));
+  }
 
   public LoopContext(
       NodeIdentity identity,

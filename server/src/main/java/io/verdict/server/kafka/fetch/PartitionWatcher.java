@@ -9,6 +9,7 @@ import io.verdict.server.kafka.fetch.PartitionWatch.Update;
 import io.verdict.server.partition.Broker;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.read.ReadResult;
+import io.verdict.server.runtime.BackgroundQueue;
 import io.verdict.server.runtime.MemoryBudget;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -30,9 +31,15 @@ final class PartitionWatcher implements Watcher {
       new EndTransactionMarker(ControlRecordType.COMMIT, 0);
 
   private static final int MAX_EXCESS_READ_BYTES_PER_NODE = 16 << 20;
+
+  /** Decoding and sending this much delays an iteration by about half a millisecond. */
+  private static final int MAX_PACED_READ_BYTES = 128 << 10;
+
+  private static final int MIN_READ_CHARGE_BYTES = 16 << 10;
   private static final ThrottledLog READ_FAILURES = new ThrottledLog(PartitionWatcher.class);
 
   private final KafkaLoop loop;
+  private final BackgroundQueue background;
 
   /** The lists are linked, since a set for each partition would cost three more cache misses. */
   private final Int2ObjectHashMap<PartitionWatch> firstWatchByGroup = new Int2ObjectHashMap<>();
@@ -48,6 +55,7 @@ final class PartitionWatcher implements Watcher {
 
   PartitionWatcher(KafkaLoop loop) {
     this.loop = loop;
+    background = loop.getContext().background();
     excessReadBudget =
         new MemoryBudget(MAX_EXCESS_READ_BYTES_PER_NODE / loop.getContext().loopCount(), null);
     Broker broker = loop.getBroker();
@@ -186,10 +194,29 @@ final class PartitionWatcher implements Watcher {
       return;
     }
     watch.isBlocked = true;
+    // A consumer that has only just fallen behind the cache passes the replays.
+    background.submitTask(
+        BackgroundQueue.Kind.REPLAY,
+        /* rank= */ partition.getLastStableOffset() - watch.nextOffset,
+        /* sizeBytes= */ 0,
+        () -> startDiskRead(watch, partition));
+  }
+
+  private void startDiskRead(PartitionWatch watch, Partition partition) {
+    if (watch.isCancelled) {
+      return;
+    }
     if (excessReadBudget.getAvailableBytes() <= 0) {
       queuedWatches.add(watch);
       return;
     }
+    long limitBytes = background.isLimited() ? MAX_PACED_READ_BYTES : Integer.MAX_VALUE;
+    int maxBytes = (int) Math.min(watch.budget.getAvailableBytes(), limitBytes);
+    if (maxBytes <= 0) {
+      suspendWatch(watch, partition);
+      return;
+    }
+    background.chargeBytes(maxBytes);
     int maxBatchBytes =
         Math.max(
             partition.getTopicConfig().maxMessageBytes(), TopicConfig.DEFAULT.maxMessageBytes());
@@ -204,6 +231,8 @@ final class PartitionWatcher implements Watcher {
             result -> {
               excessReadBudget.releaseBytes(excessBytes);
               watch.budget.releaseBytes(maxBytes);
+              background.chargeBytes(
+                  Math.max(result.sizeBytes(), MIN_READ_CHARGE_BYTES) - maxBytes);
               watch.isBlocked = false;
               if (!watch.isCancelled) {
                 completeRead(watch, partition, result);

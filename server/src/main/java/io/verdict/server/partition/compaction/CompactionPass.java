@@ -14,6 +14,7 @@ import io.verdict.server.partition.log.PartitionState;
 import io.verdict.server.partition.read.PartitionReader;
 import io.verdict.server.partition.read.ReadResult;
 import io.verdict.server.partition.write.SequenceOwner;
+import io.verdict.server.runtime.BackgroundQueue;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,6 +44,7 @@ final class CompactionPass {
 
   private final Partition partition;
   private final PartitionCleaner cleaner;
+  private final BackgroundQueue background;
   private final CompactionQueue queue;
   private final int chunkBytes;
   private final boolean logsIndexedEndOffset;
@@ -74,6 +76,7 @@ final class CompactionPass {
       Consumer<ErrorCode> callback) {
     this.partition = partition;
     this.cleaner = cleaner;
+    this.background = context.background();
     this.queue = context.compactions();
     this.chunkBytes = context.config().chunkBytes();
     this.logsIndexedEndOffset = context.supportsVersion(Versions.V4);
@@ -226,6 +229,14 @@ final class CompactionPass {
 
   /** Passes the next batches to {@code visitor} on the worker, or ends the pass. */
   private void visitNextPage(Consumer<CompactedBatch> visitor, Runnable onVisited) {
+    background.submitTask(
+        BackgroundQueue.Kind.COMPACTION,
+        /* rank= */ 0,
+        CHUNKS_PER_READ * chunkBytes,
+        () -> readNextPage(visitor, onVisited));
+  }
+
+  private void readNextPage(Consumer<CompactedBatch> visitor, Runnable onVisited) {
     Consumer<@Nullable Page> onRead =
         page -> {
           if (page == null) {

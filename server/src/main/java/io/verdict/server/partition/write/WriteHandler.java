@@ -49,6 +49,7 @@ public final class WriteHandler {
   private final EnumCounter<ErrorCode> results;
   private final TrafficMeter traffic;
   private final Clock clock;
+  private final BulkWriteQueue bulkWrites;
   private final ProducerRegistry producers;
   private final Int2ObjectHashMap<Partition> partitions;
 
@@ -58,6 +59,7 @@ public final class WriteHandler {
     this.results = context.metrics().writeResults();
     this.traffic = context.metrics().traffic();
     this.clock = context.loop();
+    this.bulkWrites = new BulkWriteQueue(context.background());
     this.producers = producers;
     this.partitions = partitions;
   }
@@ -70,6 +72,12 @@ public final class WriteHandler {
    * get UNKNOWN_OFFSET.
    */
   public void appendKafkaBatch(
+      int groupId, byte[] batch, SequenceRules rules, WriteCallback onComplete) {
+    bulkWrites.submitWrite(
+        groupId, batch.length, () -> admitKafkaBatch(groupId, batch, rules, onComplete));
+  }
+
+  private void admitKafkaBatch(
       int groupId, byte[] batch, SequenceRules rules, WriteCallback onComplete) {
     admitRequest(
         groupId,

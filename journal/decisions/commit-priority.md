@@ -1,0 +1,34 @@
+# Commits have priority over bulk work
+
+## Problem
+
+A fetch started a disk read of up to 1 MiB for each of its partitions at once, and a produce request appended all its batches at once. Beside four replaying consumers, the checkout's p99 rose from about 25 ms to over a second.
+
+## Decision
+
+Each event loop has one `BackgroundQueue`, with one byte rate for four kinds of work that take turns: consumers' disk reads, batches of 4 KiB or more outside transactions,
+reads for a replica that is being added, and compaction's reads.
+
+- The rate halves every 50 ms while `LoopLoad` shows a busy loop, and otherwise grows by a tenth.
+- It is at least 8 MiB/s, and three times the rate of the transactions' writes. So a reader or a new replica always gains on the log's end.
+- A loop with under 100 transactional writes per second has no limit, so a cluster that only ingests loses nothing.
+- Disk reads shrink to 128 KiB, and the one with the least lag starts first. A live consumer that has just left the cache therefore passes the replays.
+- A voter's catch-up is not paced, nor is the refill of a replaced disk. The next failure would otherwise cost the quorum.
+- At most 16 MiB of writes wait on a loop. More would fill the memory that all Kafka requests share, so a few dozen bulk producers need a quota.
+
+| Option | Why not |
+|---|---|
+| Pace only while the queue delay is high | The first burst has then already delayed the commits. The rate therefore decays while it is unused |
+| Delay the response to a bulk write, as a quota does | Its five requests in flight would still be appended and synced in bursts |
+| Exempt a watch's first disk read | Four replays of 2,000 partitions would start with 8,000 of them |
+| Control by the commits' replication time | It would be a second measure of load, which disk stalls and network delay would move |
+
+## Measurements
+
+One controller, three brokers and the load shared four cores, at 5,000 checkouts per second. Each cell is the range of the per-second p99, from one run.
+
+| Phase | Before | After | Bulk rate before, after |
+|---|---|---|---|
+| Calm | 21–38 ms | 17–48 ms | |
+| Four replays | 500–2,294 ms | 47–130 ms | 141, 11 MB/s |
+| One bulk producer | 307–680 ms | 39–52 ms | 99, 30 MB/s |

@@ -1,0 +1,47 @@
+package io.verdict.server.partition.write;
+
+import io.verdict.server.runtime.BackgroundQueue;
+import org.agrona.collections.Int2IntHashMap;
+
+/** Makes large writes outside transactions yield to commits, in each partition's order. */
+final class BulkWriteQueue {
+  /** A producer with smaller batches is not sending a backlog. */
+  private static final int MIN_BULK_BYTES = 4 << 10;
+
+  /** Two seconds at the least rate. More would fill the memory for all Kafka requests. */
+  private static final int MAX_QUEUED_BYTES = 16 << 20;
+
+  private final BackgroundQueue background;
+  private final Int2IntHashMap queuedCountByGroup = new Int2IntHashMap(0);
+  private long queuedBytes;
+
+  BulkWriteQueue(BackgroundQueue background) {
+    this.background = background;
+  }
+
+  void submitWrite(int groupId, int batchBytes, Runnable write) {
+    int queuedCount = queuedCountByGroup.get(groupId);
+    if (queuedCount == 0 && (batchBytes < MIN_BULK_BYTES || !background.isLimited())) {
+      write.run();
+      return;
+    }
+    int sizeBytes = batchBytes + RequestBudget.OVERHEAD_BYTES;
+    queuedCountByGroup.put(groupId, queuedCount + 1);
+    queuedBytes += sizeBytes;
+    background.submitTask(
+        BackgroundQueue.Kind.BULK_WRITE,
+        /* rank= */ 0,
+        sizeBytes,
+        () -> {
+          int remainingCount = queuedCountByGroup.remove(groupId) - 1;
+          if (remainingCount > 0) {
+            queuedCountByGroup.put(groupId, remainingCount);
+          }
+          queuedBytes -= sizeBytes;
+          write.run();
+        });
+    while (queuedBytes > MAX_QUEUED_BYTES) {
+      background.forceTask(BackgroundQueue.Kind.BULK_WRITE);
+    }
+  }
+}

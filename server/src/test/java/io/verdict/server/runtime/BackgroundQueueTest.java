@@ -1,0 +1,79 @@
+package io.verdict.server.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.server.runtime.BackgroundQueue.Kind;
+import io.verdict.testkit.simulator.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The order and the rate of background tasks, in simulated time. */
+class BackgroundQueueTest {
+  private static final int TASK_BYTES = 128 << 10;
+
+  private final Simulator simulator = new Simulator(1);
+  private final EventLoop loop = simulator.startProcess("broker", 1).getLoops().get(0);
+  private final BackgroundQueue queue = new BackgroundQueue(loop, new LoopLoad(loop));
+  private final List<String> startedTasks = new ArrayList<>();
+
+  @Test
+  void kindsTakeTurnsAndTheLowestRankStartsFirst() {
+    startCommits(/* bytesPerMillisecond= */ 1);
+    loop.execute(
+        () -> {
+          submitTask(Kind.COMPACTION, 0, "first");
+          submitTask(Kind.REPLAY, 900, "far");
+          submitTask(Kind.REPLAY, 5, "near");
+          submitTask(Kind.REBUILD, 0, "rebuild");
+        });
+    simulator.runFor(Duration.ofMillis(100));
+
+    assertThat(startedTasks).containsExactly("first", "near", "rebuild", "far");
+  }
+
+  @Test
+  void rateStartsLowAndGrowsOnALoopWithSpareCapacity() {
+    startCommits(/* bytesPerMillisecond= */ 1);
+    submitReplays(5_000);
+
+    simulator.runFor(Duration.ofMillis(100));
+    assertThat(startedTasks).hasSizeBetween(6, 9);
+    simulator.runFor(Duration.ofSeconds(3));
+    assertThat(startedTasks).hasSize(5_000);
+  }
+
+  @Test
+  void leastRateIsThreeTimesThatOfTheCommits() {
+    startCommits(/* bytesPerMillisecond= */ TASK_BYTES);
+    submitReplays(5_000);
+
+    simulator.runFor(Duration.ofMillis(100));
+
+    assertThat(startedTasks).hasSizeBetween(270, 370);
+  }
+
+  private void startCommits(int bytesPerMillisecond) {
+    loop.execute(
+        () ->
+            loop.scheduleRepeating(
+                1_000_000,
+                () -> queue.recordCommitWrite(bytesPerMillisecond, loop.getMonotonicNanos())));
+    simulator.runFor(Duration.ofMillis(200));
+  }
+
+  private void submitReplays(int taskCount) {
+    loop.execute(
+        () -> {
+          for (int count = 0; count < taskCount; count++) {
+            submitTask(Kind.REPLAY, 0, "replay");
+          }
+        });
+  }
+
+  private void submitTask(Kind kind, long rank, String name) {
+    queue.submitTask(kind, rank, TASK_BYTES, () -> startedTasks.add(name));
+  }
+}
