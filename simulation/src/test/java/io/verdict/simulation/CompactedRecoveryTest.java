@@ -172,7 +172,17 @@ class CompactedRecoveryTest {
       value = "full-survivor-stays-learner: its promotion needs disk space",
       withExceptions = AssertionError.class)
   void restoresTheVoteOfASecondFullSurvivor() throws IOException {
-    recoverFromTwoFullSurvivorsOfFive();
+    List<SimulatedNode> hosts = createTopic(5, 1);
+    List<SimulatedNode> survivors = hosts.subList(3, 5);
+    survivors.forEach(this::fillDisk);
+    int continuedNodeId = findRecoveredGroup(runRecoveryWithout(hosts.subList(0, 3))).nodeId();
+    // Otherwise it is promoted if it answers an append before it has reported its full disk.
+    survivors.stream()
+        .filter(node -> node.getNodeId() != continuedNodeId)
+        .forEach(SimulatedNode::killProcess);
+    scenario.runFor(Duration.ofSeconds(30));
+    commitRecord("later", "value");
+    scenario.cluster.startNodes();
 
     scenario.waitUntilReplicated();
   }
