@@ -114,6 +114,11 @@ public final class BackgroundQueue {
     if (isLimited) {
       paidNanos += (long) (byteCount * 1e9 / bytesPerSecond);
     }
+    if (byteCount < 0 && timer != null) {
+      // Otherwise many small reads would each wait as long as the largest.
+      timer.cancel();
+      scheduleTasks();
+    }
   }
 
   private void runTasks() {

@@ -55,6 +55,26 @@ class BackgroundQueueTest {
     assertThat(startedTasks).hasSizeBetween(270, 370);
   }
 
+  @Test
+  void taskThatWasSmallerThanExpectedLetsTheNextStartEarlier() {
+    startCommits(/* bytesPerMillisecond= */ 1);
+    Runnable smallRead =
+        () -> {
+          startedTasks.add("read");
+          loop.schedule(100_000, () -> queue.chargeBytes(TASK_BYTES / 16 - TASK_BYTES));
+        };
+    loop.execute(
+        () -> {
+          for (int count = 0; count < 500; count++) {
+            queue.submitTask(Kind.REPLAY, 0, TASK_BYTES, smallRead);
+          }
+        });
+
+    simulator.runFor(Duration.ofMillis(100));
+
+    assertThat(startedTasks).hasSizeBetween(90, 130);
+  }
+
   private void startCommits(int bytesPerMillisecond) {
     loop.execute(
         () ->
