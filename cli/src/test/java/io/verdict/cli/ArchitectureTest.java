@@ -23,7 +23,6 @@ import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The package dependency rules. Maven enforces those between modules. */
 class ArchitectureTest {
@@ -94,17 +93,9 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"coordinator", "kafka.group", "raft"})
+  @ValueSource(strings = {"coordinator", "kafka.group", "partition", "raft"})
   void keepsSubpackagesFreeOfCycles(String component) {
     checkSubpackagesAreFreeOfCycles(component);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Partition and its parts form a cycle",
-      withExceptions = AssertionError.class)
-  void keepsPartitionPackagesFreeOfCycles() {
-    checkSubpackagesAreFreeOfCycles("partition");
   }
 
   @Test

@@ -12,27 +12,27 @@ import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
-import io.verdict.server.partition.compaction.CompactedLog;
 import io.verdict.server.partition.compaction.PartitionCleaner;
 import io.verdict.server.partition.log.CompactedCopy;
+import io.verdict.server.partition.log.CompactedLog;
 import io.verdict.server.partition.log.ControlEntry;
 import io.verdict.server.partition.log.EpochOffset;
 import io.verdict.server.partition.log.OffsetGaps;
 import io.verdict.server.partition.log.PartitionReplayer;
 import io.verdict.server.partition.log.PartitionSnapshot;
 import io.verdict.server.partition.log.PartitionState;
+import io.verdict.server.partition.log.PartitionTransaction;
 import io.verdict.server.partition.log.Retention;
 import io.verdict.server.partition.log.SegmentHeads;
 import io.verdict.server.partition.log.SourceOffsets;
 import io.verdict.server.partition.log.StateAccount;
 import io.verdict.server.partition.log.TailBuffer;
 import io.verdict.server.partition.log.WriteEntry;
+import io.verdict.server.partition.producer.SequenceState;
 import io.verdict.server.partition.read.PartitionReader;
-import io.verdict.server.partition.transaction.PartitionTransaction;
 import io.verdict.server.partition.write.IdempotentExpiration;
 import io.verdict.server.partition.write.KeyedLog;
 import io.verdict.server.partition.write.RequestBudget;
-import io.verdict.server.partition.write.SequenceState;
 import io.verdict.server.partition.write.WriteFinder;
 import io.verdict.server.partition.write.WriteHandler;
 import io.verdict.server.raft.Replica;
@@ -224,6 +224,14 @@ public final class Partition {
   public @Nullable PartitionCleaner getCleaner() {
     PartitionLeader activeLeader = getLeader();
     return activeLeader == null ? null : activeLeader.cleaner;
+  }
+
+  /** On the leader, advances the log start offset past the segments that retention has deleted. */
+  public void logDeletedSegments() {
+    PartitionCleaner cleaner = getCleaner();
+    if (cleaner != null) {
+      cleaner.logDeletedSegments();
+    }
   }
 
   /** Returns the replica, for status reports. Only the partition may append to it. */

@@ -11,19 +11,19 @@ import io.verdict.server.partition.compaction.PartitionCleaner;
 import io.verdict.server.partition.deferral.PartitionDeferrals;
 import io.verdict.server.partition.log.ControlEntry;
 import io.verdict.server.partition.log.PartitionState;
+import io.verdict.server.partition.log.PartitionTransaction;
 import io.verdict.server.partition.log.WriteEntry;
 import io.verdict.server.partition.log.WriteKind;
-import io.verdict.server.partition.transaction.PartitionTransaction;
+import io.verdict.server.partition.producer.ProducerEpoch;
+import io.verdict.server.partition.producer.SequenceOwner;
+import io.verdict.server.partition.producer.SequenceState;
+import io.verdict.server.partition.producer.SequenceTable;
 import io.verdict.server.partition.write.DuplicateWrites;
 import io.verdict.server.partition.write.ExpiredProducers;
 import io.verdict.server.partition.write.KeyedLog;
 import io.verdict.server.partition.write.PendingWrites;
-import io.verdict.server.partition.write.ProducerEpoch;
 import io.verdict.server.partition.write.RequestBudget;
 import io.verdict.server.partition.write.SequenceExpiration;
-import io.verdict.server.partition.write.SequenceOwner;
-import io.verdict.server.partition.write.SequenceState;
-import io.verdict.server.partition.write.SequenceTable;
 import io.verdict.server.partition.write.WriteCallback;
 import io.verdict.server.partition.write.WriteLocator;
 import io.verdict.server.partition.write.WriteRequest;
@@ -324,8 +324,7 @@ public final class PartitionLeader {
     long baseOffset = nextOffset;
     int recordCount = RecordBatches.getRecordCount(request.batch());
     nextOffset += recordCount;
-    lastWriteIndex =
-        replica.appendEntry(WriteEntry.encodeWrite(request, sequence, baseOffset, leaderEpoch));
+    lastWriteIndex = replica.appendEntry(request.encodeEntry(sequence, baseOffset, leaderEpoch));
     SequenceState sequenceState =
         request.kind().isSequenced()
             ? SequenceState.advanceState(

@@ -8,7 +8,7 @@ import io.verdict.protocol.message.BrokerMessage.WriteResponse;
 import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.server.partition.log.StateAccount;
-import io.verdict.server.partition.write.ProducerEpoch;
+import io.verdict.server.partition.producer.ProducerEpoch;
 import io.verdict.server.runtime.MemoryUse;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -15,7 +15,7 @@ import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.TransactionId;
-import io.verdict.server.partition.write.ProducerEpoch;
+import io.verdict.server.partition.producer.ProducerEpoch;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

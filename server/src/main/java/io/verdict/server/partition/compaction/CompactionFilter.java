@@ -1,12 +1,13 @@
 package io.verdict.server.partition.compaction;
 
-import static io.verdict.server.partition.compaction.CompactedLog.NO_TOMBSTONE;
+import static io.verdict.server.partition.log.CompactedLog.NO_TOMBSTONE;
 
 import com.google.common.collect.EvictingQueue;
 import io.netty.buffer.ByteBuf;
 import io.verdict.server.partition.batch.BatchCompression;
 import io.verdict.server.partition.batch.RecordBatches;
 import io.verdict.server.partition.batch.RecordCursor;
+import io.verdict.server.partition.read.CompactedBatch;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;

@@ -1,6 +1,6 @@
 package io.verdict.server.partition.compaction;
 
-import static io.verdict.server.partition.compaction.CompactedLog.NO_TOMBSTONE;
+import static io.verdict.server.partition.log.CompactedLog.NO_TOMBSTONE;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.metadata.TopicConfig;
@@ -8,12 +8,14 @@ import io.verdict.protocol.net.Versions;
 import io.verdict.server.partition.BrokerContext;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.batch.RecordBatches;
-import io.verdict.server.partition.compaction.CompactedReader.Page;
+import io.verdict.server.partition.log.CompactedLog;
 import io.verdict.server.partition.log.ControlEntry;
 import io.verdict.server.partition.log.PartitionState;
+import io.verdict.server.partition.producer.SequenceOwner;
+import io.verdict.server.partition.read.CompactedBatch;
+import io.verdict.server.partition.read.CompactedReader.Page;
 import io.verdict.server.partition.read.PartitionReader;
 import io.verdict.server.partition.read.ReadResult;
-import io.verdict.server.partition.write.SequenceOwner;
 import io.verdict.server.runtime.BackgroundQueue;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;

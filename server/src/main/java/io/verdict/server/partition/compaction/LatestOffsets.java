@@ -3,6 +3,7 @@ package io.verdict.server.partition.compaction;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.netty.buffer.ByteBuf;
+import io.verdict.server.partition.read.CompactedBatch;
 import java.nio.ByteBuffer;
 
 /**

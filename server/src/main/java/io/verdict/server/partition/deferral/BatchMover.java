@@ -1,9 +1,9 @@
 package io.verdict.server.partition.deferral;
 
 import io.verdict.server.partition.PartitionLeader;
+import io.verdict.server.partition.log.PartitionTransaction;
 import io.verdict.server.partition.log.WriteEntry;
 import io.verdict.server.partition.read.PartitionReader;
-import io.verdict.server.partition.transaction.PartitionTransaction;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;

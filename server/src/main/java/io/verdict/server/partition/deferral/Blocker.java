@@ -1,6 +1,6 @@
 package io.verdict.server.partition.deferral;
 
-import io.verdict.server.partition.transaction.PartitionTransaction;
+import io.verdict.server.partition.log.PartitionTransaction;
 
 /** A transaction that is deferred or about to be, and the evidence that it has not committed. */
 final class Blocker {

@@ -5,7 +5,7 @@ import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.server.partition.BrokerConfig;
 import io.verdict.server.partition.BrokerContext;
 import io.verdict.server.partition.PartitionLeader;
-import io.verdict.server.partition.transaction.PartitionTransaction;
+import io.verdict.server.partition.log.PartitionTransaction;
 import io.verdict.server.runtime.DeferralEvent;
 import java.util.HashMap;
 import java.util.List;

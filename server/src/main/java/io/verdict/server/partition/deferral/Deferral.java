@@ -1,6 +1,6 @@
 package io.verdict.server.partition.deferral;
 
-import io.verdict.server.partition.transaction.PartitionTransaction;
+import io.verdict.server.partition.log.PartitionTransaction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -12,7 +12,7 @@ import io.verdict.server.partition.deferral.Deferral.Phase;
 import io.verdict.server.partition.log.CommittedBatches;
 import io.verdict.server.partition.log.ControlEntry;
 import io.verdict.server.partition.log.PartitionState;
-import io.verdict.server.partition.transaction.PartitionTransaction;
+import io.verdict.server.partition.log.PartitionTransaction;
 import io.verdict.server.partition.write.WriteRequest;
 import io.verdict.server.runtime.DeferralEvent;
 import java.util.ArrayDeque;

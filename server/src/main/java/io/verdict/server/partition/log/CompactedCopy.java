@@ -1,6 +1,5 @@
 package io.verdict.server.partition.log;
 
-import io.verdict.server.partition.compaction.CompactedLog;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -4,8 +4,7 @@ import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.TransactionId;
-import io.verdict.server.partition.compaction.CompactedLog;
-import io.verdict.server.partition.write.ProducerEpoch;
+import io.verdict.server.partition.producer.ProducerEpoch;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -47,8 +46,8 @@ public sealed interface ControlEntry {
    * Replaces the records from {@code startOffset} to the chunk's end offset.
    *
    * @param timeMillis the time of the {@link CompactedLog}
-   * @param batches an encoded {@link
-   *     io.verdict.server.partition.compaction.CompactedBatch.Sequence}, which only readers decode
+   * @param batches an encoded {@link io.verdict.server.partition.read.CompactedBatch.Sequence},
+   *     which only readers decode
    */
   @Tag(10)
   record CompactedRecords(
@@ -69,7 +68,7 @@ public sealed interface ControlEntry {
    *
    * @param index the index of this entry
    * @param previousIndex the index of the previous entry of this kind, or 0
-   * @param sequenceTable an encoded {@link io.verdict.server.partition.write.SequenceTable}
+   * @param sequenceTable an encoded {@link io.verdict.server.partition.producer.SequenceTable}
    */
   @Tag(21)
   record ExpireProducers(long index, long previousIndex, long[] sequenceTable)

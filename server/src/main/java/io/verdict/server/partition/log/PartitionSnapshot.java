@@ -5,7 +5,6 @@ import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.TransactionId;
-import io.verdict.server.partition.compaction.CompactedLog;
 import java.util.Arrays;
 import java.util.List;
 

@@ -3,8 +3,6 @@ package io.verdict.server.partition.log;
 import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.server.partition.BrokerContext;
 import io.verdict.server.partition.Partition;
-import io.verdict.server.partition.compaction.CompactedLog;
-import io.verdict.server.partition.compaction.PartitionCleaner;
 import io.verdict.server.raft.LogReader.Segment;
 import io.verdict.server.raft.Replica;
 import java.util.Arrays;
@@ -279,10 +277,7 @@ public final class Retention {
   private void advanceFirstWriteOffset(long offset) {
     firstWriteOffset = Math.max(firstWriteOffset, offset);
     partition.getState().trimLeaderEpochs(getLocalStartOffset());
-    PartitionCleaner cleaner = partition.getCleaner();
-    if (cleaner != null) {
-      cleaner.logDeletedSegments();
-    }
+    partition.logDeletedSegments();
   }
 
   /** A head that cannot be read postpones the work to the next retention check. */

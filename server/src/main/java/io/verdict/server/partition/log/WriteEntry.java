@@ -3,7 +3,6 @@ package io.verdict.server.partition.log;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.batch.RecordBatches;
-import io.verdict.server.partition.write.WriteRequest;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -66,19 +65,24 @@ final class WriteEntry {
   }
 
   /** The base offset and the leader epoch are outside the batch's checksum. */
-  @SuppressWarnings("EnumOrdinal")
-  public // The ordinal is the stored form; constants are only appended.
-  static byte[] encodeWrite(WriteRequest request, long sequence, long baseOffset, int leaderEpoch) {
-    TransactionId transactionId = request.transactionId();
-    return ByteBuffer.allocate(BATCH + request.batch().length)
-        .put((byte) request.kind().ordinal())
+  @SuppressWarnings("EnumOrdinal") // The ordinal is the stored form; constants are only appended.
+  public static byte[] encodeWrite(
+      WriteKind kind,
+      TransactionId transactionId,
+      long sequence,
+      int timeoutMillis,
+      byte[] batch,
+      long baseOffset,
+      int leaderEpoch) {
+    return ByteBuffer.allocate(BATCH + batch.length)
+        .put((byte) kind.ordinal())
         .putLong(transactionId.producerId())
         .putInt(transactionId.epoch())
         .put((byte) transactionId.shard())
         .putLong(transactionId.sequence())
         .putLong(sequence)
-        .putInt(request.timeoutMillis())
-        .put(request.batch())
+        .putInt(timeoutMillis)
+        .put(batch)
         .putLong(BATCH + RecordBatches.BASE_OFFSET, baseOffset)
         .putInt(BATCH + RecordBatches.LEADER_EPOCH, leaderEpoch)
         .array();

@@ -6,6 +6,7 @@ import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.Partition;
+import io.verdict.server.partition.log.PartitionTransaction;
 import io.verdict.server.runtime.LoopContext;
 
 /**

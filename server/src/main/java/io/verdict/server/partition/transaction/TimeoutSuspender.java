@@ -5,6 +5,7 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.partition.Partition;
+import io.verdict.server.partition.log.PartitionTransaction;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -16,6 +16,7 @@ import io.verdict.protocol.timing.PromiseLimits;
 import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.Partition;
+import io.verdict.server.partition.log.PartitionTransaction;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MemoryBudget;
 import io.verdict.server.runtime.MemoryUse;

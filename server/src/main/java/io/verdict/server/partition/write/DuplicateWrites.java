@@ -5,6 +5,7 @@ import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.batch.RecordBatches;
 import io.verdict.server.partition.log.WriteEntry;
 import io.verdict.server.partition.log.WriteKind;
+import io.verdict.server.partition.producer.SequenceState;
 import java.nio.ByteBuffer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +72,8 @@ public final class DuplicateWrites {
       partition
           .getReader()
           .compactedReader
-          .answerDuplicate(request, state.lastBaseOffset(), onNoDigest);
+          .answerDuplicate(
+              request.batch(), state.lastBaseOffset(), request.callback()::onComplete, onNoDigest);
     } else {
       onNoDigest.accept(0);
     }

@@ -1,5 +1,6 @@
 package io.verdict.server.partition.write;
 
+import io.verdict.server.partition.producer.SequenceState;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 

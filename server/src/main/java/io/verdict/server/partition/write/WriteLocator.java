@@ -10,8 +10,9 @@ import io.verdict.server.partition.BrokerContext;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.PartitionLeader;
 import io.verdict.server.partition.log.PartitionState;
+import io.verdict.server.partition.log.PartitionTransaction;
 import io.verdict.server.partition.log.WriteKind;
-import io.verdict.server.partition.transaction.PartitionTransaction;
+import io.verdict.server.partition.producer.SequenceState;
 import java.util.function.Consumer;
 
 /** Tells producers the final offsets of their committed writes, during one leader epoch. */

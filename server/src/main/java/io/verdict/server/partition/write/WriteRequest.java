@@ -2,7 +2,10 @@ package io.verdict.server.partition.write;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.partition.log.WriteEntry;
 import io.verdict.server.partition.log.WriteKind;
+import io.verdict.server.partition.producer.SequenceOwner;
+import io.verdict.server.partition.producer.SequenceState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +69,12 @@ public record WriteRequest(
     return previous != null
         && previous.epoch() == transactionId.epoch()
         && sequence < previous.nextSequence();
+  }
+
+  /** {@code logSequence} is this write's sequence, unwrapped. */
+  public byte[] encodeEntry(long logSequence, long baseOffset, int leaderEpoch) {
+    return WriteEntry.encodeWrite(
+        kind, transactionId, logSequence, timeoutMillis, batch, baseOffset, leaderEpoch);
   }
 
   public void refuse(ErrorCode error) {

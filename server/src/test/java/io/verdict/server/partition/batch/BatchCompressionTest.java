@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.verdict.server.partition.BrokerFixture;
-import io.verdict.server.partition.compaction.CompactedBatch;
-import io.verdict.server.partition.compaction.CompactedLog;
 import io.verdict.server.partition.compaction.CompactionFilter;
+import io.verdict.server.partition.log.CompactedLog;
+import io.verdict.server.partition.read.CompactedBatch;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -3,6 +3,7 @@ package io.verdict.server.partition.compaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
+import io.verdict.server.partition.read.CompactedBatch;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;

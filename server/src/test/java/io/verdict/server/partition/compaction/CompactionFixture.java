@@ -11,6 +11,7 @@ import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.server.partition.BrokerFixture;
 import io.verdict.server.partition.ScriptedProducer;
+import io.verdict.server.partition.log.CompactedLog;
 import io.verdict.server.partition.read.ReadResult;
 import io.verdict.server.partition.write.SequenceRules;
 import io.verdict.server.partition.write.WriteHandler;

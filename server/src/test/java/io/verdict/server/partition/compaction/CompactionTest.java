@@ -13,6 +13,7 @@ import io.verdict.server.kafka.common.Leadership;
 import io.verdict.server.partition.BrokerFixture;
 import io.verdict.server.partition.ScriptedProducer;
 import io.verdict.server.partition.compaction.CompactionFixture.Result;
+import io.verdict.server.partition.log.CompactedLog;
 import io.verdict.server.partition.log.PartitionEntries;
 import io.verdict.server.partition.read.PartitionReader.TimestampOffset;
 import io.verdict.server.partition.read.ReadResult;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.BrokerFixture;
-import io.verdict.server.partition.write.WriteRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -40,18 +39,9 @@ class TailBufferTest {
 
     void applyWrite(TransactionId id, long nowNanos) {
       byte[] batch = BrokerFixture.createBatch("a", "b");
-      var request =
-          new WriteRequest(
-              WriteKind.NATIVE,
-              id,
-              0,
-              0,
-              TIMEOUT_MILLIS,
-              batch,
-              (error, offset) -> {},
-              false,
-              true);
-      byte[] payload = WriteEntry.encodeWrite(request, id.sequence(), getNextOffset(), 1);
+      byte[] payload =
+          WriteEntry.encodeWrite(
+              WriteKind.NATIVE, id, id.sequence(), TIMEOUT_MILLIS, batch, getNextOffset(), 1);
       expected.applyWrite(new WriteEntry(payload), 1, nowNanos);
       assertThat(tryAddEntry(1, payload, nowNanos)).isTrue();
       openIds.add(id);

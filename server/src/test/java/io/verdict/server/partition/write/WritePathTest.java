@@ -16,6 +16,7 @@ import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.BrokerFixture;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.ScriptedProducer;
+import io.verdict.server.partition.producer.ProducerEpoch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

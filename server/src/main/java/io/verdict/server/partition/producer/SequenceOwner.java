@@ -1,4 +1,4 @@
-package io.verdict.server.partition.write;
+package io.verdict.server.partition.producer;
 
 /**
  * A producer whose sequence a partition tracks. The two kinds have independent ids, so the log and
@@ -14,7 +14,7 @@ public sealed interface SequenceOwner {
 
   /** A Kafka producer without transactions. */
   record Idempotent(long producerId) implements SequenceOwner {
-    long getKey() {
+    public long getKey() {
       return ~producerId;
     }
   }

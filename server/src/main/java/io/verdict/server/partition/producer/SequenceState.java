@@ -1,4 +1,4 @@
-package io.verdict.server.partition.write;
+package io.verdict.server.partition.producer;
 
 import org.jspecify.annotations.Nullable;
 

@@ -1,4 +1,4 @@
-package io.verdict.server.partition.write;
+package io.verdict.server.partition.producer;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
@@ -130,7 +130,7 @@ public final class ProducerRegistry {
    * @param minCheckId an answer to an earlier check than this is too old
    * @return NONE, a permanent error, or null if the caller must {@link #awaitCheck} first
    */
-  @Nullable ErrorCode admitProducer(
+  public @Nullable ErrorCode admitProducer(
       ProducerEpoch key, String principal, @Nullable Connection connection, long minCheckId) {
     Producer producer = accessProducer(key);
     if (producer != null && producer.isFenced) {
@@ -153,7 +153,7 @@ public final class ProducerRegistry {
   }
 
   /** Gives {@code waiter} NONE once there is a new answer about the epoch, or else an error. */
-  void awaitCheck(ProducerEpoch key, Consumer<ErrorCode> waiter) {
+  public void awaitCheck(ProducerEpoch key, Consumer<ErrorCode> waiter) {
     Check check = startCheck(key);
     // While a shard has no leader, the other half remains for the producers that need no check.
     if (check == null || writeBudget.isHalfUsed()) {

@@ -1,8 +1,7 @@
-package io.verdict.server.partition.transaction;
+package io.verdict.server.partition.log;
 
 import io.verdict.protocol.timing.PromiseLimits;
 import io.verdict.protocol.transaction.TransactionId;
-import io.verdict.server.partition.log.PartitionSnapshot;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +32,7 @@ public final class PartitionTransaction {
   public boolean isCommitKnown;
 
   /** Whether this replica has voted for its commit, so that no application holds it open. */
-  boolean hasVoted;
+  public boolean hasVoted;
 
   /** The leader epoch in which the first batch got its offsets, or -1 if that is unknown. */
   public long placementEpoch = -1;
@@ -159,7 +158,7 @@ public final class PartitionTransaction {
         && TimeUnit.MILLISECONDS.toNanos(loggedTimeoutMillis) < PromiseLimits.COMMIT_NANOS;
   }
 
-  boolean hasKnownTimeout() {
+  public boolean hasKnownTimeout() {
     return loggedTimeoutMillis != UNKNOWN_TIMEOUT;
   }
 

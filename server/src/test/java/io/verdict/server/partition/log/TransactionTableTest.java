@@ -1,4 +1,4 @@
-package io.verdict.server.partition.transaction;
+package io.verdict.server.partition.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,22 +1,23 @@
-package io.verdict.server.partition.compaction;
+package io.verdict.server.partition.read;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.server.partition.Partition;
-import io.verdict.server.partition.compaction.CompactedLog.Chunk;
+import io.verdict.server.partition.log.CompactedLog;
+import io.verdict.server.partition.log.CompactedLog.Chunk;
 import io.verdict.server.partition.log.ControlEntry;
-import io.verdict.server.partition.read.ReadResult;
-import io.verdict.server.partition.write.WriteCallback;
-import io.verdict.server.partition.write.WriteRequest;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the chunks of a partition's {@link CompactedLog}. */
 public final class CompactedReader {
+  private static final long NO_OFFSET = -1;
+
   private final Partition partition;
   private boolean isSearching;
 
@@ -86,15 +87,19 @@ public final class CompactedReader {
    * @param onNoDigest answers instead if no chunk has the batch's digest. It receives the record
    *     count of the producer's last batch if that one has a digest, and otherwise 0
    */
-  public void answerDuplicate(WriteRequest request, long lastBaseOffset, LongConsumer onNoDigest) {
+  public void answerDuplicate(
+      byte[] batch,
+      long lastBaseOffset,
+      ObjLongConsumer<ErrorCode> callback,
+      LongConsumer onNoDigest) {
     if (isSearching) {
-      request.refuse(ErrorCode.OVERLOADED);
+      callback.accept(ErrorCode.OVERLOADED, NO_OFFSET);
       return;
     }
     isSearching = true;
     lastRecordCount = 0;
     findDigest(
-        CompactedBatch.computeDigest(request.batch()),
+        CompactedBatch.computeDigest(batch),
         lastBaseOffset,
         Math.min(lastBaseOffset, partition.getState().compactedLog.getEndOffset() - 1),
         (error, baseOffset) -> {
@@ -102,16 +107,16 @@ public final class CompactedReader {
           if (error == ErrorCode.OUT_OF_ORDER_WRITE) {
             onNoDigest.accept(lastRecordCount);
           } else {
-            request.callback().onComplete(error, baseOffset);
+            callback.accept(error, baseOffset);
           }
         });
   }
 
   private void findDigest(
-      byte[] digest, long lastBaseOffset, long lastOffset, WriteCallback callback) {
+      byte[] digest, long lastBaseOffset, long lastOffset, ObjLongConsumer<ErrorCode> callback) {
     CompactedLog log = partition.getState().compactedLog;
     if (!log.containsOffset(lastOffset)) {
-      callback.onComplete(ErrorCode.OUT_OF_ORDER_WRITE, WriteCallback.UNKNOWN_OFFSET);
+      callback.accept(ErrorCode.OUT_OF_ORDER_WRITE, NO_OFFSET);
       return;
     }
     long startOffset = log.getChunkStartOffset(lastOffset);
@@ -119,12 +124,12 @@ public final class CompactedReader {
         startOffset,
         page -> {
           if (page == null) {
-            callback.onComplete(ErrorCode.OVERLOADED, WriteCallback.UNKNOWN_OFFSET);
+            callback.accept(ErrorCode.OVERLOADED, NO_OFFSET);
             return;
           }
           for (CompactedBatch batch : page.batches()) {
             if (Arrays.equals(batch.digest(), digest)) {
-              callback.onComplete(ErrorCode.NONE, batch.baseOffset());
+              callback.accept(ErrorCode.NONE, batch.baseOffset());
               return;
             }
             if (batch.baseOffset() == lastBaseOffset && batch.digest().length > 0) {

@@ -1,4 +1,4 @@
-package io.verdict.server.partition.compaction;
+package io.verdict.server.partition.read;
 
 import com.google.common.hash.Funnels;
 import com.google.common.hash.Hasher;
@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import io.netty.buffer.ByteBuf;
 import io.verdict.protocol.codec.Codec;
 import io.verdict.server.partition.batch.RecordBatches;
+import io.verdict.server.partition.log.CompactedLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -35,8 +36,8 @@ public record CompactedBatch(
   private static final int TEXT_CHUNK_BYTES = 1 << 10;
 
   /** The contents of a chunk, in offset order. */
-  record Sequence(List<CompactedBatch> batches) {
-    static final Codec<Sequence> CODEC = Codec.of(Sequence.class);
+  public record Sequence(List<CompactedBatch> batches) {
+    public static final Codec<Sequence> CODEC = Codec.of(Sequence.class);
   }
 
   /** Hashes the producer, the sequence, and what {@link RecordBatches#haveSameRecords} compares. */
@@ -91,7 +92,7 @@ public record CompactedBatch(
     }
   }
 
-  static void hashBytes(Hasher hasher, ByteBuf bytes) {
+  public static void hashBytes(Hasher hasher, ByteBuf bytes) {
     try {
       bytes.getBytes(bytes.readerIndex(), Funnels.asOutputStream(hasher), bytes.readableBytes());
     } catch (IOException e) {

@@ -1,9 +1,7 @@
-package io.verdict.server.partition.compaction;
+package io.verdict.server.partition.log;
 
 import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.codec.TaggedField;
-import io.verdict.server.partition.log.ControlEntry;
-import io.verdict.server.partition.log.OffsetGaps;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
@@ -47,7 +45,7 @@ public final class CompactedLog {
       long tombstoneMillis,
       @TaggedField(1) long indexedEndOffset) {
     /** Returns whether a record below {@code offset} may have overwritten one of its records. */
-    boolean isOutdatedAt(long offset) {
+    public boolean isOutdatedAt(long offset) {
       return indexedEndOffset > 0 && indexedEndOffset < offset;
     }
   }
@@ -102,12 +100,12 @@ public final class CompactedLog {
    * Returns the log time, which advances with the leaders' monotonic clocks. A restart or a
    * failover can delay it, and no wall clock can advance it.
    */
-  long getTimeMillis(long nowNanos) {
+  public long getTimeMillis(long nowNanos) {
     return entryTimeMillis + getUnloggedMillis(nowNanos);
   }
 
   /** Returns the log time that a restart would lose. */
-  long getUnloggedMillis(long nowNanos) {
+  public long getUnloggedMillis(long nowNanos) {
     return TimeUnit.NANOSECONDS.toMillis(nowNanos - entryAppliedNanos);
   }
 
@@ -125,7 +123,7 @@ public final class CompactedLog {
     return appendedBytes;
   }
 
-  Collection<Chunk> getChunks() {
+  public Collection<Chunk> getChunks() {
     return chunksByEndOffset.values();
   }
 
@@ -138,12 +136,12 @@ public final class CompactedLog {
   }
 
   /** Requires {@link #containsOffset}. */
-  Chunk getChunk(long offset) {
+  public Chunk getChunk(long offset) {
     return chunksByEndOffset.higherEntry(offset).getValue();
   }
 
   /** Returns the first offset that the chunk of {@code offset} serves. */
-  long getChunkStartOffset(long offset) {
+  public long getChunkStartOffset(long offset) {
     Long previousEndOffset = chunksByEndOffset.floorKey(offset);
     return previousEndOffset == null ? startOffset : previousEndOffset;
   }
@@ -178,7 +176,7 @@ public final class CompactedLog {
   }
 
   /** Returns the offsets of the first chunk that is outdated at {@code offset}, or null. */
-  OffsetGaps.@Nullable Gap findOutdatedRange(long offset) {
+  public OffsetGaps.@Nullable Gap findOutdatedRange(long offset) {
     return getChunks().stream()
         .filter(chunk -> chunk.isOutdatedAt(offset))
         .findFirst()

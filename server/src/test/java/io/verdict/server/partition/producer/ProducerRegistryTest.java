@@ -1,4 +1,4 @@
-package io.verdict.server.partition.write;
+package io.verdict.server.partition.producer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
