@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Elected leaderships leave a failed or impaired controller. Node N leads group N at first. */
 class ControllerLeadershipTest {
   private static final Duration FAULT_DURATION = Duration.ofSeconds(40);
+  private static final Duration LEADER_MESSAGE_COST = Duration.ofNanos(500_000);
 
   private final Scenario scenario = Scenario.startCluster(5, 3, 1);
   private final CommitLoad load = new CommitLoad(scenario);
@@ -263,17 +264,17 @@ class ControllerLeadershipTest {
   }
 
   @Test
-  void loadThatSlowsEveryLeaderMovesItsShardOnce() {
+  void loadThatSlowsEveryLeaderMovesNothing() {
     delayEveryLeader(3, Duration.ofMillis(60));
     long electionCount = scenario.getElectionCount();
 
     scenario.runFor(FAULT_DURATION);
 
-    assertThat(scenario.getElectionCount()).isEqualTo(electionCount + 1);
+    assertThat(scenario.getElectionCount()).isEqualTo(electionCount);
   }
 
   @Test
-  void loadThatOverwhelmsEveryLeaderMovesItsShardTwice() {
+  void loadThatOverwhelmsEveryLeaderMovesNothing() {
     // One step of 190 ms would be a silence, and cause an election.
     delayEveryLeader(3, Duration.ofMillis(95));
     scenario.runFor(Duration.ofMillis(300));
@@ -281,7 +282,31 @@ class ControllerLeadershipTest {
 
     scenario.runFor(FAULT_DURATION);
 
-    assertThat(scenario.cluster.findLeader(3).findReplica(3).getTerm()).isEqualTo(3);
+    assertThat(scenario.cluster.findLeader(3).findReplica(3).getTerm()).isEqualTo(1);
+  }
+
+  @Test
+  void leaderWhoseQueueExplainsItsSilenceIsNotReplaced() {
+    long electionCount = scenario.getElectionCount();
+
+    // From 10 ms on, the messages of one iteration take longer than the minimum timeout.
+    for (int costMillis : new int[] {2, 3, 4, 6, 8, 10, 0}) {
+      shardLeader.getProcess().setMessageCost(Duration.ofMillis(costMillis));
+      scenario.runFor(Duration.ofMillis(400));
+    }
+
+    assertThat(scenario.getElectionCount()).isEqualTo(electionCount);
+  }
+
+  @Test
+  void controllerThatIsSlowUnderTheLoadOfItsPeersIsDemoted() {
+    scenario.cluster.controllers.forEach(
+        node -> node.getProcess().setMessageCost(LEADER_MESSAGE_COST));
+    scenario.runFor(Duration.ofSeconds(7));
+
+    scenario.network.setSendDelay(shardLeader.getHost(), Duration.ofMillis(100));
+
+    scenario.waitUntil(Duration.ofSeconds(3), () -> !shardLeader.findReplica(1).isLeader());
   }
 
   @Test
@@ -299,10 +324,15 @@ class ControllerLeadershipTest {
     assertThat(scenario.getElectionCount()).isEqualTo(electionCount);
   }
 
+  /** The group's load uses its leader's CPU, and its packets wait in a queue outside the loop. */
   private void delayEveryLeader(int groupId, Duration delay) {
     scenario.network.setInterceptor(
         (source, target, message) -> {
           SimulatedNode leader = scenario.cluster.findLeader(groupId);
+          for (SimulatedNode node : scenario.cluster.controllers) {
+            node.getProcess()
+                .setMessageCost(node.equals(leader) ? LEADER_MESSAGE_COST : Duration.ZERO);
+          }
           return leader != null && leader.getHost().equals(source) ? delay.toNanos() : 0;
         });
   }

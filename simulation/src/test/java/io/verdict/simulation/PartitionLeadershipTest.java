@@ -16,11 +16,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every checkout writes to every broker. All durations are simulated time. */
 class PartitionLeadershipTest {
   private static final Duration FAULT_DURATION = ofSeconds(20);
+  private static final Duration BUSY_MESSAGE_COST = ofMillis(1);
 
   private final Scenario scenario = Scenario.startCluster(5, 6, 6);
   private final CommitLoad load = new CommitLoad(scenario);
@@ -213,40 +213,40 @@ class PartitionLeadershipTest {
   }
 
   @Test
-  void movesPartitionThatSlowsEveryLeaderOnce() {
+  void keepsPartitionThatSlowsEveryLeader() {
     PartitionMetadata hot = listLeaderships(broker).get(0);
     for (int step = 0; step < 200; step++) {
       SimulatedNode leader = scenario.cluster.findLeader(hot.groupId());
       for (SimulatedNode node : scenario.cluster.brokers) {
-        scenario.network.setSendDelay(node.getHost(), ofMillis(node.equals(leader) ? 60 : 0));
+        setLoad(node, ofMillis(node.equals(leader) ? 60 : 0));
       }
       scenario.runFor(ofMillis(100));
     }
-    PartitionMetadata moved = scenario.cluster.getMetadata().getPartition(hot.groupId());
-    assertThat(moved.leaderEpoch()).isEqualTo(hot.leaderEpoch() + 1);
+    PartitionMetadata current = scenario.cluster.getMetadata().getPartition(hot.groupId());
+    assertThat(current.leaderEpoch()).isEqualTo(hot.leaderEpoch());
     assertThat(scenario.cluster.getMetadata().getImpairments())
         .extracting(Impairment::nodeId, Impairment::cause, Impairment::demoted)
-        .containsExactly(tuple(moved.leaderId(), Cause.SLOW, false));
+        .containsExactly(tuple(current.leaderId(), Cause.SLOW, false));
   }
 
   @Test
-  void movesPartitionWhoseBacklogGrowsOnEveryLeaderOnce() {
+  void keepsPartitionWhoseBacklogGrowsOnEveryLeader() {
     PartitionMetadata hot = listLeaderships(broker).get(0);
     SimulatedNode previousLeader = broker;
     int delayMillis = 0;
     for (int step = 0; step < 150; step++) {
       SimulatedNode leader = scenario.cluster.findLeader(hot.groupId());
       if (leader != null && !leader.equals(previousLeader)) {
-        scenario.network.setSendDelay(previousLeader.getHost(), ofMillis(0));
+        setLoad(previousLeader, Duration.ZERO);
         previousLeader = leader;
         delayMillis = 0;
       }
       delayMillis = Math.min(600, delayMillis + 20);
-      scenario.network.setSendDelay(previousLeader.getHost(), ofMillis(delayMillis));
+      setLoad(previousLeader, ofMillis(delayMillis));
       scenario.runFor(ofMillis(100));
     }
     assertThat(scenario.cluster.getMetadata().getPartition(hot.groupId()).leaderEpoch())
-        .isEqualTo(hot.leaderEpoch() + 1);
+        .isEqualTo(hot.leaderEpoch());
   }
 
   @Test
@@ -255,6 +255,9 @@ class PartitionLeadershipTest {
     for (int step = 0; step < 16; step++) {
       int leaderId = scenario.cluster.getMetadata().getPartition(hot.groupId()).leaderId();
       SimulatedNode leader = scenario.cluster.nodes.get(leaderId);
+      for (SimulatedNode node : scenario.cluster.brokers) {
+        node.getProcess().setMessageCost(node.equals(leader) ? BUSY_MESSAGE_COST : Duration.ZERO);
+      }
       // The pauses grow with the backlog, faster than any timeout that is learned from them.
       leader.getProcess().pauseFor(ofMillis(Math.min(900, 250 + 200 * step)));
       scenario.runFor(ofMillis(1_200));
@@ -307,9 +310,6 @@ class PartitionLeadershipTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "slow-successor: a fault that begins with a peer's demotion looks like overload",
-      withExceptions = AssertionError.class)
   void demotesBrokerThatBecomesSlowAsItsSlowPeerIsDemoted() {
     assertDemotionAfterSlowPeer(Duration.ZERO);
   }
@@ -389,12 +389,13 @@ class PartitionLeadershipTest {
     SimulatedNode peer = findPeer(broker);
     broker.getProcess().pauseFor(ofSeconds(3));
     scenario.runFor(ofSeconds(12));
-    scenario.network.setSendDelay(peer.getHost(), ofMillis(80));
+    setLoad(peer, ofMillis(80));
     scenario.runFor(ofSeconds(5));
     assertThat(scenario.cluster.getMetadata().getImpairments())
         .extracting(Impairment::nodeId, Impairment::demoted)
         .containsExactly(tuple(peer.getNodeId(), false));
 
+    peer.getProcess().setMessageCost(Duration.ZERO);
     scenario.network.setSendDelay(peer.getHost(), ofMillis(200));
     scenario.runFor(ofSeconds(2));
     assertDemoted(peer, Cause.SLOW);
@@ -433,6 +434,12 @@ class PartitionLeadershipTest {
     pauseBrokersInTurn(30);
     assertThat(scenario.cluster.getMetadata().getImpairments()).isEmpty();
     assertThat(sumLeaderEpochs()).isLessThanOrEqualTo(demotedEpochSum + displacedCount);
+  }
+
+  /** A load uses the broker's CPU, and its packets wait in a queue outside the loop. */
+  private void setLoad(SimulatedNode node, Duration queueDelay) {
+    node.getProcess().setMessageCost(queueDelay.isZero() ? Duration.ZERO : BUSY_MESSAGE_COST);
+    scenario.network.setSendDelay(node.getHost(), queueDelay);
   }
 
   private void pauseBrokersInTurn(int pauseCount) {

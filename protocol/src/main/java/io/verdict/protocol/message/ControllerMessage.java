@@ -161,14 +161,26 @@ public sealed interface ControllerMessage extends Message {
    * @param diskStallNanos how long the broker's disk has made no progress, or 0 if that is usual
    * @param lossPerMille the share of its packets that are retransmissions
    * @param loopDelayNanos how late its event loop runs timers
+   * @param queueDelayNanos how long its events wait for other work
+   * @param utilizationPerMille the thousandths of a core that it uses
    */
   @Tag(30)
   record ServiceReport(
-      List<PeerMeasurement> peers, long diskStallNanos, int lossPerMille, long loopDelayNanos)
+      List<PeerMeasurement> peers,
+      long diskStallNanos,
+      int lossPerMille,
+      long loopDelayNanos,
+      @TaggedField(0) long queueDelayNanos,
+      @TaggedField(1) int utilizationPerMille)
       implements ControllerMessage, NodeOnly {}
 
-  /** The median round trip to a broker that shares a partition with the sender. */
-  record PeerMeasurement(int nodeId, long roundTripNanos, boolean silent) {}
+  /**
+   * The median round trip to a broker that shares a partition with the sender.
+   *
+   * @param pauseNanos its longest recent silence that ended by itself
+   */
+  record PeerMeasurement(
+      int nodeId, long roundTripNanos, boolean silent, @TaggedField(0) long pauseNanos) {}
 
   /** Asks any node whose metadata has reached {@code minMetadataVersion} for the ACLs and users. */
   @Tag(20)

@@ -1,6 +1,7 @@
 package io.verdict.protocol.message;
 
 import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.metadata.Impairment;
 import java.util.ArrayList;
@@ -24,13 +25,22 @@ public sealed interface RaftMessage extends Message.NodeOnly {
     long term();
   }
 
-  /** Checks the liveness of a connection, on behalf of all groups that replicate over it. */
+  /**
+   * Checks the liveness of a connection, on behalf of all groups that replicate over it.
+   *
+   * @param sendNanos a time of the sender, which the response repeats, or 0
+   */
   @Tag(1)
-  record Heartbeat(long walPosition) implements RaftMessage {}
+  record Heartbeat(long walPosition, @TaggedField(0) long sendNanos) implements RaftMessage {
+    public Heartbeat(long walPosition) {
+      this(walPosition, 0);
+    }
+  }
 
   /** Answers {@link Heartbeat}. */
   @Tag(2)
-  record HeartbeatResponse(long walPosition, boolean diskStalled, boolean diskFull)
+  record HeartbeatResponse(
+      long walPosition, boolean diskStalled, boolean diskFull, @TaggedField(0) long sendNanos)
       implements RaftMessage {}
 
   /**
@@ -287,6 +297,8 @@ public sealed interface RaftMessage extends Message.NodeOnly {
    * @param loopDelayNanos how late its event loop runs timers
    * @param stall what has stalled on the sender, or null; not demoted before its timeout
    * @param isCold whether the sender has just restarted, so a leader's code is not compiled
+   * @param queueDelayNanos how long the events of the group's loop wait
+   * @param utilizationPerMille the thousandths of a core that all the sender's loops use
    */
   @Tag(20)
   record HealthReport(
@@ -295,7 +307,9 @@ public sealed interface RaftMessage extends Message.NodeOnly {
       int lossPerMille,
       long loopDelayNanos,
       @Nullable Impairment stall,
-      boolean isCold)
+      boolean isCold,
+      @TaggedField(0) long queueDelayNanos,
+      @TaggedField(1) int utilizationPerMille)
       implements RaftMessage, GroupMessage {
     /** A report is valid in any term, and starts none. */
     @Override

@@ -68,9 +68,4 @@ public record ElectionTiming(Timing timing) {
   public long getSuccessorBackoffResetNanos() {
     return 2 * timing.getDurableResponseNanos();
   }
-
-  /** Returns for how long a pause extends timeouts, and a demotion prevents the next one. */
-  public long getMemoryNanos() {
-    return 20 * timing.getDurableResponseNanos();
-  }
 }

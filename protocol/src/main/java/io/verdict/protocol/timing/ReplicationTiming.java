@@ -10,8 +10,9 @@ public record ReplicationTiming(Timing timing) {
   }
 
   /**
-   * Returns the silence, beyond the measured round trip, after which a replica suspects a peer. It
-   * is only a little above a healthy pause, because a wrong suspicion costs a few round trips.
+   * Returns the silence, beyond the usual gap between its packets, after which a replica suspects a
+   * peer. It is only a little above a healthy pause, because a wrong suspicion costs a few round
+   * trips.
    */
   public long getSuspicionNanos() {
     return timing.getProcessPauseNanos() * 5 / 4;
@@ -22,7 +23,22 @@ public record ReplicationTiming(Timing timing) {
    * {@code loopDelayNanos} late. A failover would then only add work.
    */
   public long getSaturatedResponseNanos(long loopDelayNanos) {
-    return Math.min(6 * loopDelayNanos, getBrokerTimeoutNanos());
+    return Math.min(getQueuedResponseNanos(loopDelayNanos), getBrokerTimeoutNanos());
+  }
+
+  /** Returns the silence or round trip that a loop's mean queue delay explains. */
+  public long getQueuedResponseNanos(long queueDelayNanos) {
+    return 6 * queueDelayNanos;
+  }
+
+  /** Returns the silence that is no fault while healthy nodes pause for {@code pauseNanos}. */
+  public long getToleratedSilenceNanos(long pauseNanos) {
+    return pauseNanos * 3 / 2;
+  }
+
+  /** Returns for how long a load that a node has served quickly counts as harmless. */
+  public long getLoadMemoryNanos() {
+    return 6 * getPauseMemoryNanos();
   }
 
   /** Returns whether a median round trip is slow, compared with that of the other nodes. */
@@ -49,11 +65,6 @@ public record ReplicationTiming(Timing timing) {
    */
   public long getBusyRoundTripNanos(long medianNanos) {
     return Math.min(timing.getRoundTripNanos(), timing.getRoundTripNanos() / 4 + 10 * medianNanos);
-  }
-
-  /** Returns the same for a broker that also leads the partitions of a peer. */
-  public long getOverloadedRoundTripNanos() {
-    return timing.getRoundTripNanos() + timing.getProcessPauseNanos() * 3 / 4;
   }
 
   /** Returns how often a broker sends a heartbeat to each controller. */

@@ -3,7 +3,7 @@ package io.verdict.server.controller;
 import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.metadata.Impairment.Cause;
 import io.verdict.protocol.timing.ReplicationTiming;
-import io.verdict.server.controller.PeerMeasurements.Symptom;
+import io.verdict.server.liveness.HealthTable.Symptom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,13 +25,8 @@ final class BrokerHealthHistory {
   private @Nullable Symptom symptom;
   private boolean demoted;
   private boolean isRepeatedImpairment;
-  private boolean followsPeerDemotion;
 
-  private @Nullable Cause demotionCause;
   private long onsetNanos = NEVER;
-  private long demotionNanos = NEVER;
-  private long holdDownEndNanos = NEVER;
-  private long demotionEndNanos = NEVER;
 
   /** When {@link #symptom}'s cause was last observed. */
   private long causeSeenNanos = NEVER;
@@ -39,11 +34,12 @@ final class BrokerHealthHistory {
   /** When any symptom was last observed. */
   private long symptomSeenNanos = NEVER;
 
+  /** When a fault last caused a demotion, and ended by itself within the broker timeout. */
+  private long briefFaultNanos = NEVER;
+
   private int backoffLevel;
   private long backoffEndNanos = NEVER;
   private long silenceStartNanos = NEVER;
-  private long pauseNanos;
-  private long pauseEndNanos = NEVER;
 
   BrokerHealthHistory(ReplicationTiming timing, long preferredLeaderDelayNanos) {
     this.timing = timing;
@@ -58,30 +54,12 @@ final class BrokerHealthHistory {
     return demoted;
   }
 
-  /**
-   * Returns whether this broker's demotion keeps {@code peer} from being demoted on suspicion:
-   * while it lasts, and afterwards if the symptom followed the leaderships or has moved twice.
-   */
-  boolean holdsDown(BrokerHealthHistory peer, Cause peerCause, boolean isPeerIdle, long nowNanos) {
-    if (peerCause == Cause.DISK && demotionCause != Cause.DISK) {
-      return false; // Every replica writes the same bytes, so leaderships do not overload a disk.
-    }
-    // Only under load can a backlog take seconds to become a symptom.
-    long maxOnsetDelayNanos =
-        2 * (isPeerIdle ? timing.getReportIntervalNanos() : timing.getStabilizationNanos());
-    boolean followedLeaderships = peer.onsetNanos - demotionNanos < maxOnsetDelayNanos;
-    return demoted
-        || (nowNanos < holdDownEndNanos
-            && (followedLeaderships || (followsPeerDemotion && !isPeerIdle)));
+  boolean isDemotedFor(Cause cause) {
+    return demoted && symptom != null && symptom.cause() == cause;
   }
 
-  boolean wasJustDemoted(long nowNanos) {
-    return nowNanos - demotionNanos < 2 * timing.getStabilizationNanos();
-  }
-
-  /** Returns whether a demotion lasts, or has ended within the hold-down period. */
-  boolean wasRecentlyDemoted(long nowNanos) {
-    return demoted || nowNanos - demotionEndNanos < 2 * preferredLeaderDelayNanos;
+  boolean hadBriefFault(long nowNanos) {
+    return nowNanos - briefFaultNanos < 2 * preferredLeaderDelayNanos;
   }
 
   boolean hasRecentSymptom(long nowNanos) {
@@ -136,24 +114,19 @@ final class BrokerHealthHistory {
     return true;
   }
 
-  void startDemotion(Symptom observed, boolean followsPeerDemotion, long nowNanos) {
+  void startDemotion(Symptom observed, long nowNanos) {
     symptom = observed;
     demoted = true;
-    demotionNanos = nowNanos;
-    this.followsPeerDemotion = followsPeerDemotion;
-    demotionCause = observed.cause();
     isRepeatedImpairment = nowNanos - backoffEndNanos < 2 * preferredLeaderDelayNanos;
     backoffLevel = isRepeatedImpairment ? Math.min(backoffLevel + 1, MAX_BACKOFF_LEVEL) : 0;
   }
 
   private void endImpairment() {
     if (demoted) {
-      demotionEndNanos = symptomSeenNanos;
-      if (demotionCause == Cause.SLOW || followsPeerDemotion) {
-        holdDownEndNanos = demotionEndNanos + 2 * preferredLeaderDelayNanos;
-      }
       if (symptomSeenNanos - onsetNanos > timing.getBrokerTimeoutNanos()) {
         backoffLevel = Math.max(backoffLevel, FULL_BACKOFF_LEVEL);
+      } else {
+        briefFaultNanos = symptomSeenNanos;
       }
       backoffEndNanos =
           symptomSeenNanos + (preferredLeaderDelayNanos >> FULL_BACKOFF_LEVEL << backoffLevel);
@@ -168,20 +141,8 @@ final class BrokerHealthHistory {
   }
 
   void updateSilence(boolean isSilent, long nowNanos) {
-    if (isSilent) {
-      silenceStartNanos = silenceStartNanos == NEVER ? nowNanos : silenceStartNanos;
-      return;
+    if (!isSilent || silenceStartNanos == NEVER) {
+      silenceStartNanos = isSilent ? nowNanos : NEVER;
     }
-    // A longer silence was an outage, which says nothing about the pauses of healthy brokers.
-    if (nowNanos - silenceStartNanos < timing.getBrokerTimeoutNanos()) {
-      pauseNanos = Math.max(getRecentPauseNanos(nowNanos), nowNanos - silenceStartNanos);
-      pauseEndNanos = nowNanos;
-    }
-    silenceStartNanos = NEVER;
-  }
-
-  /** Returns the longest of the broker's recent silences that ended by themselves. */
-  long getRecentPauseNanos(long nowNanos) {
-    return nowNanos - pauseEndNanos < timing.getPauseMemoryNanos() ? pauseNanos : 0;
   }
 }

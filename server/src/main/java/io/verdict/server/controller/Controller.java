@@ -76,8 +76,7 @@ public final class Controller {
     timing = new ReplicationTiming(context.cluster().getTiming());
     liveness = new BrokerLiveness(loop, state.getImage(), config, timing, this::onLivenessChange);
     impairments =
-        new ImpairmentDetector(
-            loop, state.getImage(), liveness, traffic, config, timing, this::onLivenessChange);
+        new ImpairmentDetector(loop, state.getImage(), liveness, timing, this::onLivenessChange);
     publisher = new MetadataPublisher(loop, state.getImage(), leaderships, context.authorizer());
     resumeDelay = new ResumeDelay(loop, context.cluster().getTiming());
     deletionBarrier = new DeletionBarrier(context);

@@ -9,11 +9,13 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.timing.ReplicationTiming;
-import io.verdict.server.controller.PeerMeasurements.Symptom;
+import io.verdict.server.liveness.HealthTable;
+import io.verdict.server.liveness.HealthTable.Symptom;
+import io.verdict.server.liveness.ProvenLoad;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,20 +24,15 @@ import org.jspecify.annotations.Nullable;
  * Decides which live brokers are impaired, and which of those are demoted. Every controller runs
  * it, so that a new metadata leader acts at once.
  *
- * <p>An overloaded broker looks slow or silent too, and its demotion passes the overload on. No
- * measurement separates the two cases reliably, so the demotions are bounded instead: on suspicion,
- * the brokers that share a partition are demoted one at a time, and under load two a minute at
- * most, and a third of the cluster a minute. See journal/decisions/leadership-follows-service.md.
+ * <p>An overloaded broker looks slow or silent too, and its demotion would pass the overload on. So
+ * a broker is demoted only if its load does not explain the symptom, and the brokers that share a
+ * partition are demoted one at a time. See journal/decisions/load-is-not-failure.md.
  */
 final class ImpairmentDetector {
-  private static final long IDLE_WRITE_RATE = 100;
-  private static final double BUSY_RATE_RATIO = 1.2;
-
   private final EventLoop loop;
   private final ClusterMetadata metadata;
   private final BrokerLiveness liveness;
-  private final PartitionTraffic traffic;
-  private final ControllerConfig config;
+  private final ProvenLoad provenLoad;
   private final ReplicationTiming timing;
   private final Runnable changeListener;
   private boolean isEvaluationScheduled;
@@ -44,15 +41,12 @@ final class ImpairmentDetector {
       EventLoop loop,
       ClusterMetadata metadata,
       BrokerLiveness liveness,
-      PartitionTraffic traffic,
-      ControllerConfig config,
       ReplicationTiming timing,
       Runnable changeListener) {
     this.loop = loop;
     this.metadata = metadata;
     this.liveness = liveness;
-    this.traffic = traffic;
-    this.config = config;
+    provenLoad = new ProvenLoad(timing);
     this.timing = timing;
     this.changeListener = changeListener;
     loop.scheduleRepeating(2 * timing.getProbeIntervalNanos(), this::evaluateBrokers);
@@ -80,23 +74,21 @@ final class ImpairmentDetector {
     isEvaluationScheduled = false;
     long nowNanos = loop.getActiveNanos();
     List<BrokerSession> sessions = liveness.listUpSessions();
-    PeerMeasurements measurements = new PeerMeasurements(timing, sessions, nowNanos);
-    long toleranceNanos = getSilenceToleranceNanos(sessions, nowNanos);
+    HealthTable table = createTable(sessions, nowNanos);
     Supplier<BrokerAssignments> assignments =
-        Suppliers.memoize(() -> new BrokerAssignments(metadata, traffic));
+        Suppliers.memoize(() -> new BrokerAssignments(metadata));
     boolean changed = false;
     for (BrokerSession session : sessions) {
-      session.isHeardByPeers = measurements.isHeardByAllWitnesses(session.identity.nodeId());
-      Symptom symptom = findSymptom(session, measurements, toleranceNanos, nowNanos);
+      int nodeId = session.identity.nodeId();
+      session.isHeardByPeers = table.isHeardByAllWitnesses(nodeId);
+      Symptom symptom = findSymptom(session, table, nowNanos);
+      provenLoad.recordNode(nodeId, table, symptom != null, nowNanos);
       BrokerHealthHistory record = session.service;
       changed |= record.updateSymptom(symptom, nowNanos);
       if (symptom != null
           && !record.isDemoted()
-          && shouldDemote(session, symptom.cause(), measurements, assignments.get(), sessions)) {
-        boolean followsPeerDemotion =
-            streamPeers(session, assignments.get())
-                .anyMatch(peer -> peer.wasRecentlyDemoted(nowNanos));
-        record.startDemotion(symptom, followsPeerDemotion, nowNanos);
+          && shouldDemote(session, symptom.cause(), table, assignments.get(), sessions)) {
+        record.startDemotion(symptom, nowNanos);
         changed = true;
       }
     }
@@ -105,8 +97,21 @@ final class ImpairmentDetector {
     }
   }
 
-  private @Nullable Symptom findSymptom(
-      BrokerSession session, PeerMeasurements measurements, long toleranceNanos, long nowNanos) {
+  private HealthTable createTable(List<BrokerSession> sessions, long nowNanos) {
+    List<HealthTable.Row> rows = new ArrayList<>();
+    for (BrokerSession session : sessions) {
+      for (BrokerSession.ReceivedReport received : session.reportsByLoopIndex.values()) {
+        if (nowNanos - received.receiveNanos() < 2 * timing.getReportIntervalNanos()) {
+          rows.add(
+              new HealthTable.Row(
+                  session.identity.nodeId(), session.heartbeat.rack(), received.report()));
+        }
+      }
+    }
+    return new HealthTable(timing, rows);
+  }
+
+  private @Nullable Symptom findSymptom(BrokerSession session, HealthTable table, long nowNanos) {
     if (session.heartbeat.diskImpaired()) {
       return new Symptom(Cause.DISK, "its disk is full, or its fsync does not complete");
     }
@@ -123,116 +128,76 @@ final class ImpairmentDetector {
       return new Symptom(Cause.UNRESPONSIVE, "one of its event loops has stopped reporting");
     }
     int nodeId = session.identity.nodeId();
-    Symptom silence = measurements.findSilence(nodeId);
+    Symptom silence = table.findSilence(nodeId);
     session.service.updateSilence(silence != null, nowNanos);
-    return silence != null && session.service.getSilenceNanos(nowNanos) >= toleranceNanos
+    // The witnesses report a silence at their first round after the suspicion time.
+    long silenceNanos =
+        timing.getSuspicionNanos()
+            + timing.getProbeIntervalNanos()
+            + session.service.getSilenceNanos(nowNanos);
+    return silence != null && silenceNanos >= table.getToleratedSilenceNanos(nodeId)
         ? silence
-        : measurements.findSlowness(nodeId);
-  }
-
-  /**
-   * Returns for how long a reported silence is ignored. When several brokers pause briefly, their
-   * machines are saturated, and moving leaderships would only add work.
-   */
-  private static long getSilenceToleranceNanos(List<BrokerSession> sessions, long nowNanos) {
-    long[] pauseNanos =
-        sessions.stream()
-            .mapToLong(session -> session.service.getRecentPauseNanos(nowNanos))
-            .sorted()
-            .toArray();
-    int index = pauseNanos.length - Math.max(2, pauseNanos.length / 10);
-    return index < 0 ? 0 : 2 * pauseNanos[index];
+        : table.findSlowness(nodeId);
   }
 
   private boolean shouldDemote(
       BrokerSession session,
       Cause cause,
-      PeerMeasurements measurements,
+      HealthTable table,
       BrokerAssignments assignments,
       List<BrokerSession> sessions) {
     if (session.heartbeat.shuttingDown()) {
       return true;
     }
     long nowNanos = loop.getActiveNanos();
+    long demotedCount =
+        sessions.stream()
+            .filter(other -> other.service.isDemoted() && other.service.hasRecentSymptom(nowNanos))
+            .count();
     // A third is one rack. If more brokers look impaired, the cause is not theirs.
-    if (3 * countRecords(sessions, other -> other.isDemoted() && other.hasRecentSymptom(nowNanos))
-        >= sessions.size()) {
+    if (3 * demotedCount >= sessions.size()) {
       return false;
     }
-    if (cause == Cause.DISK && arePeerDisksStalled(session, assignments)) {
+    int nodeId = session.identity.nodeId();
+    Set<Integer> peerIds = assignments.getPeerIds(nodeId);
+    if (cause == Cause.DISK
+        && 2 * peerIds.stream().filter(liveness::isDiskStalled).count() > peerIds.size()) {
       return false;
     }
-    if (hasFailed(session, measurements, nowNanos)) {
+    if (hasFailed(session, table, nowNanos)) {
       return true;
     }
-    boolean isIdle = assignments.getWriteRate(session.identity.nodeId()) < IDLE_WRITE_RATE;
-    if (!isIdle && isCauseShared(session, sessions, nowNanos)) {
-      return false;
-    }
-    if (streamPeers(session, assignments)
-        .anyMatch(peer -> peer.holdsDown(session.service, cause, isIdle, nowNanos))) {
-      return false;
-    }
-    return cause == Cause.UNRESPONSIVE
-        || cause == Cause.DISK
-        || (streamPeers(session, assignments).anyMatch(peer -> !peer.isImpaired())
-            && (cause != Cause.SLOW
-                || (session.service.isConfirmed(nowNanos)
-                    && !isOnlyBusy(session.identity.nodeId(), measurements, assignments))));
-  }
-
-  private boolean arePeerDisksStalled(BrokerSession session, BrokerAssignments assignments) {
-    Set<Integer> peerIds = assignments.getPeerIds(session.identity.nodeId());
-    return 2 * peerIds.stream().filter(liveness::isDiskStalled).count() > peerIds.size();
-  }
-
-  /** Returns whether so many brokers were just demoted that the whole cluster is overloaded. */
-  private static boolean isCauseShared(
-      BrokerSession suspect, List<BrokerSession> sessions, long nowNanos) {
-    List<BrokerSession> otherRacks =
-        sessions.stream()
-            .filter(other -> !Objects.equals(other.heartbeat.rack(), suspect.heartbeat.rack()))
+    List<BrokerSession> peers =
+        peerIds.stream()
+            .flatMap(peerId -> Stream.ofNullable(liveness.getUpSession(peerId)))
             .toList();
-    long recentCount =
-        countRecords(
-            sessions,
-            other -> !other.equals(suspect.service) && other.wasRecentlyDemoted(nowNanos));
-    return countRecords(otherRacks, other -> other.wasJustDemoted(nowNanos)) >= 2
-        || recentCount >= Math.max(2, sessions.size() / 3);
-  }
-
-  private static long countRecords(
-      List<BrokerSession> sessions, Predicate<BrokerHealthHistory> condition) {
-    return sessions.stream().filter(session -> condition.test(session.service)).count();
+    // Every replica writes the same bytes, so a peer's leaderships do not overload a disk.
+    if (peers.stream()
+        .anyMatch(
+            peer ->
+                cause == Cause.DISK
+                    ? peer.service.isDemotedFor(Cause.DISK)
+                    : peer.service.isDemoted())) {
+      return false;
+    }
+    if (cause == Cause.UNRESPONSIVE || cause == Cause.DISK) {
+      // Brief stalls that reach every peer in turn have a shared cause.
+      return peers.isEmpty()
+          || peers.stream().anyMatch(peer -> !peer.service.hadBriefFault(nowNanos));
+    }
+    return (cause != Cause.SLOW
+            || (session.service.isConfirmed(nowNanos) && !provenLoad.isBusy(nodeId, table)))
+        && peers.stream()
+            .anyMatch(
+                peer ->
+                    !peer.service.isImpaired()
+                        && !provenLoad.isBusy(peer.identity.nodeId(), table));
   }
 
   /** A stall that lasts far longer than an overload's is a failure, and no longer a suspicion. */
-  private boolean hasFailed(BrokerSession session, PeerMeasurements measurements, long nowNanos) {
+  private boolean hasFailed(BrokerSession session, HealthTable table, long nowNanos) {
     return session.getReportSkewNanos() > timing.getReportSkewNanos()
         || session.service.getSilenceNanos(nowNanos) >= liveness.getTimeoutNanos()
-        || measurements.getDiskStallNanos(session.identity.nodeId())
-            >= 2 * timing.getStallTimeoutNanos();
-  }
-
-  /** Returns whether a hot key, or the partitions of a peer, explain a broker's round trip. */
-  private boolean isOnlyBusy(
-      int nodeId, PeerMeasurements measurements, BrokerAssignments assignments) {
-    if (measurements.getRoundTripNanos(nodeId)
-        >= measurements.getMedianRoundTripNanos() + timing.getOverloadedRoundTripNanos()) {
-      return false;
-    }
-
-    long writeRate = assignments.getWriteRate(nodeId);
-    long meanRate = assignments.getTotalWriteRate() / liveness.countUpBrokers();
-    return (writeRate >= config.minBalancedWriteRate() && writeRate > BUSY_RATE_RATIO * meanRate)
-        || assignments.leadsForPeer(nodeId);
-  }
-
-  /** Returns the records of the live brokers that share a partition with {@code session}. */
-  private Stream<BrokerHealthHistory> streamPeers(
-      BrokerSession session, BrokerAssignments assignments) {
-    return assignments.getPeerIds(session.identity.nodeId()).stream()
-        .flatMap(peerId -> Stream.ofNullable(liveness.getUpSession(peerId)))
-        .map(peer -> peer.service);
+        || table.getDiskStallNanos(session.identity.nodeId()) >= 2 * timing.getStallTimeoutNanos();
   }
 }

@@ -12,6 +12,7 @@ import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.raft.health.PeerMonitor;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.LoopLoad;
 import io.verdict.server.runtime.LossMeter;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +32,7 @@ public final class ServiceReporter {
   /** The loops share one disk and one host, so only loop 0 reports on those. */
   private final @Nullable LossMeter lossMeter;
 
-  private ServiceReport sentReport = new ServiceReport(List.of(), 0, 0, 0);
+  private ServiceReport sentReport = new ServiceReport(List.of(), 0, 0, 0, 0, 0);
   private long nextReportNanos;
   private long noBacklogNanos;
 
@@ -74,29 +75,41 @@ public final class ServiceReporter {
       BrokerMetadata broker = context.cluster().getMetadata().getBroker(nodeId);
       if (broker != null && broker.alive()) {
         measurements.add(
-            new PeerMeasurement(nodeId, peers.getRoundTripNanos(nodeId), peers.isSilent(nodeId)));
+            new PeerMeasurement(
+                nodeId,
+                peers.getRoundTripNanos(nodeId),
+                peers.isSilent(nodeId),
+                peers.getPauseNanos(nodeId)));
       }
     }
-    if (lossMeter == null) {
-      return new ServiceReport(measurements, 0, 0, peers.getLoopDelayNanos());
-    }
+    LoopLoad load = context.load();
+    return new ServiceReport(
+        measurements,
+        lossMeter == null ? 0 : measureDiskStall(),
+        lossMeter == null ? 0 : lossMeter.getLossPerMille(),
+        peers.getLoopDelayNanos(),
+        load.getQueueDelayNanos(),
+        (int) (1_000 * load.getUtilization()));
+  }
+
+  private long measureDiskStall() {
     long nowNanos = context.loop().getActiveNanos();
     if (!logStore.isBacklogged()) {
       noBacklogNanos = nowNanos;
     }
     // A backlog refuses writes, and may wait for work that is not the log's, such as a key store's.
     long stallNanos = Math.max(logStore.getServiceStallNanos(), nowNanos - noBacklogNanos);
-    return new ServiceReport(
-        measurements,
-        stallNanos > timing.getDiskTimeoutNanos() / 3 ? stallNanos : 0,
-        lossMeter.getLossPerMille(),
-        peers.getLoopDelayNanos());
+    return stallNanos > timing.getDiskTimeoutNanos() / 3 ? stallNanos : 0;
   }
 
   private boolean isSignificant(ServiceReport report) {
     if (report.peers().size() != sentReport.peers().size()
         || report.lossPerMille() > 2 * sentReport.lossPerMille() + 1
         || isChanged(sentReport.loopDelayNanos(), report.loopDelayNanos())
+        || timing.getQueuedResponseNanos(report.queueDelayNanos())
+            > Math.max(
+                timing.getSuspicionNanos(),
+                timing.getQueuedResponseNanos(sentReport.queueDelayNanos()) * 5 / 4)
         || isChanged(sentReport.diskStallNanos(), report.diskStallNanos())) {
       return true;
     }
@@ -104,6 +117,7 @@ public final class ServiceReporter {
       PeerMeasurement sent = sentReport.peers().get(index);
       PeerMeasurement current = report.peers().get(index);
       if (sent.silent() != current.silent()
+          || current.pauseNanos() > Math.max(sent.pauseNanos(), timing.getSuspicionNanos())
           || isChanged(sent.roundTripNanos(), current.roundTripNanos())) {
         return true;
       }

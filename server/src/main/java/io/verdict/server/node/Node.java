@@ -321,6 +321,11 @@ public final class Node {
 
     fence.setConflictListener(rollbackDetector::recordConflict);
     raft.setOtherLoopStallSource(() -> loopWatchdog.getStallNanos(loopIndex));
+    raft.setNodeUtilizationSource(
+        () ->
+            servingLoops.getNow(List.of()).stream()
+                .mapToDouble(other -> other.context().load().getUtilization())
+                .sum());
     raft.setTargetAgreement(new ControllerAgreement(context)::hasSameControllers);
     Controller controller = null;
     Coordinator coordinator = null;

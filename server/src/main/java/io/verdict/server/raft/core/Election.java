@@ -81,11 +81,11 @@ final class Election implements LeaderSelection {
     log = replica.getReplicaLog();
     timing = new ElectionTiming(host.getTiming().timing());
     leaderTimeout = new LeaderTimeout(host, timing);
-    health = new GroupHealth(host, replica, timing);
+    health = new GroupHealth(host, replica, timing, leaderTimeout);
     handoverPolicy = new HandoverPolicy(host, replica, health, timing);
     updateStagger();
     long delayNanos =
-        replica.getTerm() == 0 ? timing.getFoundingDelayNanos() : leaderTimeout.getNanos();
+        replica.getTerm() == 0 ? timing.getFoundingDelayNanos() : health.getTimeoutNanos(NO_NODE);
     setCampaignDelay(getRank(host.getNodeId()) == 0 ? 0 : delayNanos);
     host.getPeerMonitor().addListener(this::runHeartbeatRound);
   }
@@ -140,7 +140,7 @@ final class Election implements LeaderSelection {
     postponementCount = 0;
     supportedCandidateId = NO_NODE;
     long nowNanos = host.getNowNanos();
-    long timeoutNanos = leaderTimeout.getNanos();
+    long timeoutNanos = health.getTimeoutNanos(replica.getLeaderId());
     leaderLeaseEndNanos = nowNanos + timeoutNanos * 3 / 4;
     // The pre-vote changes nothing, so its round trip may overlap the end of the timeout.
     setCampaignDelay(
@@ -234,9 +234,8 @@ final class Election implements LeaderSelection {
     }
     long nowNanos = host.getNowNanos();
     List<Integer> peerIds = replica.getPeerIds();
-    leaderTimeout.updateTimeout(peerIds);
-    health.updateHealth(peerIds, leaderTimeout.getNanos());
-    handoverPolicy.updateCooldown(nowNanos);
+    health.updateHealth(peerIds);
+    handoverPolicy.observeLeader(nowNanos);
     updateStagger();
     Leader leader = replica.getLeader();
     if (leader != null) {

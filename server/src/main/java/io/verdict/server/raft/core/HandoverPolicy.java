@@ -16,9 +16,6 @@ import org.slf4j.LoggerFactory;
 final class HandoverPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(HandoverPolicy.class);
 
-  /** A successor that is slow too keeps the group for at most this many periods of memory. */
-  private static final int MAX_COOLDOWN_FACTOR = 6;
-
   /** A controller that keeps relapsing gets its group back after 8 times the rebalance delay. */
   private static final int MAX_RELAPSE_COUNT = 3;
 
@@ -27,7 +24,6 @@ final class HandoverPolicy {
   private final ReplicaLog log;
   private final GroupHealth health;
   private final ElectionTiming timing;
-  private final GroupLoad load;
   private int successorId = NO_NODE;
   private String reason = "";
   private long handoverEndNanos;
@@ -38,15 +34,6 @@ final class HandoverPolicy {
 
   /** The leader of the latest term that had one, if it was slow. */
   private int slowLeaderId = NO_NODE;
-
-  private long cooldownEndNanos;
-  private long maxCooldownEndNanos;
-
-  /** Whether the cooldown follows the demotion of a slow leader's slow successor. */
-  private boolean isRepeatedCooldown;
-
-  /** Whether this leader was fast after its start, so that leading does not make it slow. */
-  private boolean hasLedWithoutSlowness;
 
   private int previousLeaderId = NO_NODE;
 
@@ -61,37 +48,21 @@ final class HandoverPolicy {
     this.health = health;
     this.timing = timing;
     log = replica.getReplicaLog();
-    load = new GroupLoad(MAX_COOLDOWN_FACTOR * timing.getMemoryNanos(), host.getNowNanos());
   }
 
   void onLeadershipStart() {
     successorId = NO_NODE;
-    hasLedWithoutSlowness = false;
     majorityContactNanos = host.getNowNanos() + timing.getCampaignTimeoutNanos();
   }
 
-  /**
-   * Runs on every replica. If a slow leader's successor is slow too, the group's load is the likely
-   * cause, and another move would not help. So a cooldown follows each such move, and is extended
-   * while the successor is slow.
-   */
-  void updateCooldown(long nowNanos) {
-    load.recordAppendedBytes(log.getAppendedBytes(), nowNanos);
+  /** Runs on every replica, since the next leader decides on the preferred one's return. */
+  void observeLeader(long nowNanos) {
     int leaderId = replica.getLeaderId();
-    if (leaderId == NO_NODE) {
-      return;
+    if (leaderId != NO_NODE) {
+      countRepeatedImpairment(leaderId, nowNanos);
+      // The leader may resign before this replica's own judgement is final.
+      slowLeaderId = health.isSlow(leaderId) ? leaderId : NO_NODE;
     }
-    countRepeatedImpairment(leaderId, nowNanos);
-    boolean isSlow = health.isSlow(leaderId);
-    if (slowLeaderId != NO_NODE && slowLeaderId != leaderId) {
-      isRepeatedCooldown = nowNanos < maxCooldownEndNanos;
-      cooldownEndNanos = nowNanos + timing.getMemoryNanos();
-      maxCooldownEndNanos = nowNanos + MAX_COOLDOWN_FACTOR * timing.getMemoryNanos();
-    } else if (isSlow && nowNanos < cooldownEndNanos) {
-      cooldownEndNanos = Math.min(nowNanos + timing.getMemoryNanos(), maxCooldownEndNanos);
-    }
-    // The leader may resign before this replica's own judgement is final.
-    slowLeaderId = isSlow ? leaderId : NO_NODE;
   }
 
   private void countRepeatedImpairment(int leaderId, long nowNanos) {
@@ -119,9 +90,6 @@ final class HandoverPolicy {
       resign(leader, NO_NODE, "it lost contact with a majority");
       return;
     }
-    hasLedWithoutSlowness |=
-        nowNanos - leader.getStartNanos() >= timing.getSuccessorGraceNanos()
-            && !health.isSlow(host.getNodeId());
     Impairment impairment = health.getImpairment(host.getNodeId());
     if (successorId != NO_NODE) {
       continueHandover(leader);
@@ -132,33 +100,24 @@ final class HandoverPolicy {
     } else if (!log.getCommittedMembership().voters().contains(replica.getMember())
         && log.isMembershipCommitted()) {
       startHandover(leader, NO_NODE, "it is no longer a voter");
-    } else if (impairment != null
-        && (isStall(impairment) || mayDemoteSlowLeader(leader, nowNanos))) {
+    } else if (impairment != null && (isStall(impairment) || !isStarting(leader, nowNanos))) {
       startHandover(
           leader,
           follower ->
               leader.isCaughtUp(follower)
+                  && (isStall(impairment) || !health.isBusy(follower.getNodeId()))
                   && health.isHealthyFor(
                       follower.getNodeId(), timing.getSuccessorBackoffResetNanos()),
           "it is demoted (" + impairment.cause() + "): " + impairment.detail());
-    } else if (nowNanos >= cooldownEndNanos) {
+    } else {
       rebalanceLeadership(leader, nowNanos);
     }
   }
 
-  private boolean mayDemoteSlowLeader(Leader leader, long nowNanos) {
-    // A successor's slow start stays in the measured round trips for as long again.
-    boolean isStarting =
-        replica.getTerm() > 1
-            && nowNanos - leader.getStartNanos() < 2 * timing.getSuccessorGraceNanos();
-    long roundTripNanos = health.getQuorumRoundTripNanos(host.getNodeId());
-    // The first successor may have a fault of its own, if it is slower than a busy node.
-    boolean mayHaveFault =
-        !isRepeatedCooldown && roundTripNanos > host.getTiming().getOverloadedRoundTripNanos();
-    boolean isUnrelatedToLoad =
-        load.isIdle(nowNanos)
-            && (hasLedWithoutSlowness || roundTripNanos > timing.getMinLeaderTimeoutNanos());
-    return !isStarting && (nowNanos >= cooldownEndNanos || mayHaveFault || isUnrelatedToLoad);
+  /** A successor's slow start stays in the measured round trips for as long again. */
+  private boolean isStarting(Leader leader, long nowNanos) {
+    return replica.getTerm() > 1
+        && nowNanos - leader.getStartNanos() < 2 * timing.getSuccessorGraceNanos();
   }
 
   private static boolean isStall(Impairment impairment) {
@@ -181,6 +140,7 @@ final class HandoverPolicy {
           leader,
           follower ->
               getRank(follower.getNodeId()) == 0
+                  && !health.isBusy(follower.getNodeId())
                   && health.isHealthyFor(follower.getNodeId(), delayNanos)
                   && follower.getLink() != null
                   && nowNanos - follower.getLink().getHealthySinceNanos() >= delayNanos,

@@ -35,6 +35,7 @@ import io.verdict.server.raft.health.HealthContext;
 import io.verdict.server.raft.health.PeerMonitor;
 import io.verdict.server.raft.transfer.CatchUpThrottle;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.LoopLoad;
 import io.verdict.server.runtime.LossMeter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,6 +44,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -75,6 +77,7 @@ public final class RaftHost implements ReplicaHost, HealthContext {
   private final ArrayDeque<SyncWaiter> syncWaiters = new ArrayDeque<>();
   private final Runnable flushTask = this::flushReplicas;
   private LongSupplier otherLoopStallSource = () -> 0;
+  private DoubleSupplier nodeUtilizationSource = () -> 0;
   private IntPredicate targetAgreement = nodeId -> true;
   private @Nullable LossMeter lossMeter;
   private boolean flushScheduled;
@@ -211,6 +214,21 @@ public final class RaftHost implements ReplicaHost, HealthContext {
     otherLoopStallSource = source;
   }
 
+  /** Sets the source of the cores that all event loops of this node use. */
+  public void setNodeUtilizationSource(DoubleSupplier source) {
+    nodeUtilizationSource = source;
+  }
+
+  @Override
+  public double getNodeUtilization() {
+    return nodeUtilizationSource.getAsDouble();
+  }
+
+  @Override
+  public LoopLoad getLoad() {
+    return context.load();
+  }
+
   /** Sets the test of whether a node has the same target voters for the elected groups. */
   public void setTargetAgreement(IntPredicate agreement) {
     targetAgreement = agreement;
@@ -301,9 +319,10 @@ public final class RaftHost implements ReplicaHost, HealthContext {
       sharedConnections.recordHeartbeat(connection);
       boolean stalled = store.getStallNanos() >= timing.getStallTimeoutNanos() / 2;
       connection.send(
-          new HeartbeatResponse(store.getSyncedWalPosition(), stalled, store.isDiskFull()));
+          new HeartbeatResponse(
+              store.getSyncedWalPosition(), stalled, store.isDiskFull(), heartbeat.sendNanos()));
     } else if (message instanceof HeartbeatResponse response) {
-      peerMonitor.recordResponse(connection);
+      peerMonitor.recordResponse(connection, response.sendNanos());
       PeerLink link = links.get(connection);
       if (link != null) {
         link.handleHeartbeatResponse(response);

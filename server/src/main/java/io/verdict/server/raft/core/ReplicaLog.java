@@ -32,7 +32,6 @@ public final class ReplicaLog implements LogContext {
   private long commitIndex;
 
   private long syncedIndex;
-  private long appendedBytes;
   private long syncRequestedIndex;
 
   /** Invalidates the syncs in progress, whose indexes may now hold other entries. */
@@ -192,20 +191,13 @@ public final class ReplicaLog implements LogContext {
   /** Adds commands that are already in the WAL, and synced up to {@code durableIndex}. */
   void addStagedEntries(LogEntry[] entries, long durableIndex) {
     for (LogEntry entry : entries) {
-      appendedBytes += LogContext.getSizeBytes(entry);
       storage.addStagedEntry(entry);
     }
     syncedIndex = Math.max(syncedIndex, durableIndex);
     syncRequestedIndex = Math.max(syncRequestedIndex, durableIndex);
   }
 
-  /** Returns the size of the entries that this process has appended. */
-  public long getAppendedBytes() {
-    return appendedBytes;
-  }
-
   private void storeEntry(long index, LogEntry entry) {
-    appendedBytes += LogContext.getSizeBytes(entry);
     storage.append(index, entry);
     if (entry.type() == LogEntry.Type.MEMBERSHIP) {
       membership = Membership.decode(entry.payload());

@@ -2,25 +2,27 @@ package io.verdict.server.raft.health;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.verdict.protocol.message.ControllerMessage.PeerMeasurement;
+import io.verdict.protocol.message.ControllerMessage.ServiceReport;
 import io.verdict.protocol.message.RaftMessage.HealthReport;
 import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.metadata.Impairment.Cause;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.timing.ElectionTiming;
+import io.verdict.server.liveness.HealthTable;
+import io.verdict.server.liveness.HealthTable.Symptom;
+import io.verdict.server.liveness.ProvenLoad;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.raft.Membership;
 import io.verdict.server.raft.StateMachine;
 import io.verdict.server.raft.context.LogContext;
 import io.verdict.server.raft.context.ReplicaContext;
-import io.verdict.server.runtime.LossMeter;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +35,14 @@ public final class GroupHealth {
 
   private static final int ROUNDS_PER_REPORT = 3;
 
+  private static final HealthReport NO_REPORT =
+      new HealthReport(0, Map.of(), 0, 0, null, false, 0, 0);
+
   private final HealthContext host;
   private final ReplicaContext replica;
   private final ElectionTiming timing;
+  private final LeaderTimeout timeout;
+  private final ProvenLoad provenLoad;
 
   /** By node id, this node included. */
   private final Map<Integer, NodeState> nodes = new TreeMap<>();
@@ -50,6 +57,10 @@ public final class GroupHealth {
     @Nullable HealthReport report;
     long reportNanos;
     boolean isUnresponsive;
+    boolean isBusy;
+
+    /** From the last report, which it outlives because it explains a silence. */
+    long queueDelayNanos;
 
     /** The round trip within which the node reaches a majority. */
     long quorumRoundTripNanos;
@@ -68,7 +79,10 @@ public final class GroupHealth {
     }
   }
 
-  public GroupHealth(HealthContext host, ReplicaContext replica, ElectionTiming timing) {
+  public GroupHealth(
+      HealthContext host, ReplicaContext replica, ElectionTiming timing, LeaderTimeout timeout) {
+    this.timeout = timeout;
+    provenLoad = new ProvenLoad(host.getTiming());
     this.host = host;
     this.replica = replica;
     this.timing = timing;
@@ -94,6 +108,17 @@ public final class GroupHealth {
   /** Returns whether a node is slow now, which is an impairment only once it has lasted. */
   public boolean isSlow(int nodeId) {
     return getNode(nodeId).slowness != null;
+  }
+
+  /** Returns whether a node's load is already as high as any that is known to be harmless. */
+  public boolean isBusy(int nodeId) {
+    return getNode(nodeId).isBusy;
+  }
+
+  /** Returns for how long a node may be silent. */
+  public long getTimeoutNanos(int nodeId) {
+    NodeState node = nodes.get(nodeId);
+    return timeout.getNanos(node == null ? 0 : node.queueDelayNanos);
   }
 
   public long getQuorumRoundTripNanos(int nodeId) {
@@ -124,20 +149,26 @@ public final class GroupHealth {
   public void handleReport(int nodeId, HealthReport report) {
     NodeState node = getNode(nodeId);
     node.report = report;
+    node.queueDelayNanos = report.queueDelayNanos();
     node.reportNanos = host.getNowNanos();
   }
 
   /** Must be called after each round of probes. */
-  public void updateHealth(List<Integer> peerIds, long silenceTimeoutNanos) {
+  public void updateHealth(List<Integer> peerIds) {
+    timeout.updateTimeout(peerIds);
     boolean hasChanged = false;
     for (int peerId : peerIds) {
       boolean isUnresponsive =
           host.getOpenConnection(peerId, replica.getGroupId()) == null
-              || host.getPeerMonitor().getSilenceNanos(peerId) >= silenceTimeoutNanos;
+              || host.getPeerMonitor().getSilenceNanos(peerId) >= getTimeoutNanos(peerId);
       hasChanged |= getNode(peerId).isUnresponsive != isUnresponsive;
       getNode(peerId).isUnresponsive = isUnresponsive;
     }
-    if (roundCount++ % ROUNDS_PER_REPORT == 0 || hasChanged) {
+    // A growing queue lengthens the rounds, and the peers' timeout must keep ahead of it.
+    boolean hasQueue =
+        host.getTiming().getQueuedResponseNanos(host.getLoad().getQueueDelayNanos())
+            > timing.getHeartbeatIntervalNanos();
+    if (roundCount++ % ROUNDS_PER_REPORT == 0 || hasChanged || hasQueue) {
       nodes.keySet().removeIf(nodeId -> nodeId != host.getNodeId() && !peerIds.contains(nodeId));
       sendReport(peerIds);
       updateNodeHealth();
@@ -161,7 +192,9 @@ public final class GroupHealth {
             host.getLossPerMille(),
             host.getPeerMonitor().getLoopDelayNanos(),
             findOwnStall(),
-            host.getNowNanos() < coldEndNanos);
+            host.getNowNanos() < coldEndNanos,
+            host.getLoad().getQueueDelayNanos(),
+            (int) (1_000 * host.getNodeUtilization()));
     handleReport(host.getNodeId(), report);
     for (int peerId : peerIds) {
       Connection connection = host.getOpenConnection(peerId, replica.getGroupId());
@@ -208,14 +241,20 @@ public final class GroupHealth {
         node.report = null;
       }
     }
-    nodes.forEach((nodeId, node) -> node.quorumRoundTripNanos = computeQuorumRoundTrip(nodeId));
-    long medianNanos = computeMedian(node -> node.quorumRoundTripNanos);
+    HealthTable table = createTable();
     nodes.forEach(
         (nodeId, node) -> {
           if (node.slowness == null) {
             node.slowSinceNanos = host.getLoop().getMonotonicNanos();
           }
-          node.slowness = node.isUnresponsive ? null : findSlowness(nodeId, node, medianNanos);
+          Symptom symptom = node.isUnresponsive ? null : table.findSlowness(nodeId);
+          provenLoad.recordNode(nodeId, table, node.isUnresponsive || symptom != null, nowNanos);
+          node.quorumRoundTripNanos = table.getRoundTripNanos(nodeId);
+          node.isBusy = provenLoad.isBusy(nodeId, table);
+          node.slowness =
+              symptom == null || (node.isBusy && symptom.cause() == Cause.SLOW)
+                  ? null
+                  : new Impairment(nodeId, symptom.cause(), true, symptom.detail());
           node.impairment = findImpairment(nodeId, node);
           if (node.impairment != null) {
             node.healthySinceNanos = nowNanos;
@@ -236,62 +275,44 @@ public final class GroupHealth {
     return slowNanos >= timing.getSlowDurationNanos() ? node.slowness : null;
   }
 
-  private @Nullable Impairment findSlowness(int nodeId, NodeState node, long medianNanos) {
-    long loopDelayNanos =
-        computeMedian(other -> other.report == null ? 0 : other.report.loopDelayNanos());
-    if (host.getTiming().isSlow(node.quorumRoundTripNanos, medianNanos)
-        && node.quorumRoundTripNanos > host.getTiming().getSaturatedResponseNanos(loopDelayNanos)) {
-      String detail =
-          "its round trip to a controller majority is %d ms, and the median is %d ms"
-              .formatted(
-                  NANOSECONDS.toMillis(node.quorumRoundTripNanos),
-                  NANOSECONDS.toMillis(medianNanos));
-      return new Impairment(nodeId, Cause.SLOW, true, detail);
-    }
-    int peerPerMille = 0;
-    for (NodeState other : nodes.values()) {
-      if (!other.equals(node) && other.report != null) {
-        peerPerMille = Math.max(peerPerMille, other.report.lossPerMille());
-      }
-    }
-    if (node.report != null && LossMeter.isExcessive(node.report.lossPerMille(), peerPerMille)) {
-      String detail =
-          "it retransmits %d of 1000 packets, and the other controllers at most %d"
-              .formatted(node.report.lossPerMille(), peerPerMille);
-      return new Impairment(nodeId, Cause.PACKET_LOSS, true, detail);
-    }
-    return null;
+  private HealthTable createTable() {
+    List<Integer> nodeIds = nodes.keySet().stream().filter(id -> !isUnresponsive(id)).toList();
+    return new HealthTable(
+        host.getTiming(), nodeIds.stream().map(id -> createRow(id, nodeIds)).toList());
   }
 
-  /** A slow minority lengthens only its own round trips to a majority. */
-  private long computeQuorumRoundTrip(int nodeId) {
-    List<Long> roundTrips = new ArrayList<>();
-    nodes.forEach(
-        (otherId, other) -> {
-          if (otherId != nodeId && !other.isUnresponsive) {
-            // A throttled node measures only while it runs, so the other end's value counts too.
-            roundTrips.add(
-                Math.max(getReportedNanos(nodeId, otherId), getReportedNanos(otherId, nodeId)));
-          }
-        });
-    Collections.sort(roundTrips);
-    int followerCount = Math.min(nodes.size() / 2, roundTrips.size());
-    return followerCount == 0 ? 0 : roundTrips.get(followerCount - 1);
+  private HealthTable.Row createRow(int nodeId, List<Integer> nodeIds) {
+    List<PeerMeasurement> peers =
+        nodeIds.stream()
+            .filter(peerId -> peerId != nodeId)
+            .map(peerId -> measureLink(nodeId, peerId))
+            .toList();
+    HealthReport report = getReport(nodeId);
+    return new HealthTable.Row(
+        nodeId,
+        /* rack= */ null,
+        new ServiceReport(
+            peers,
+            /* diskStallNanos= */ 0,
+            report.lossPerMille(),
+            report.loopDelayNanos(),
+            report.queueDelayNanos(),
+            report.utilizationPerMille()));
+  }
+
+  /** A throttled node measures only while it runs, so the other end's round trip counts too. */
+  private PeerMeasurement measureLink(int nodeId, int peerId) {
+    long roundTripNanos =
+        Math.max(getReportedNanos(nodeId, peerId), getReportedNanos(peerId, nodeId));
+    return new PeerMeasurement(peerId, roundTripNanos, /* silent= */ false, /* pauseNanos= */ 0);
   }
 
   private long getReportedNanos(int reporterId, int peerId) {
-    HealthReport report = getNode(reporterId).report;
-    return report == null ? 0 : report.roundTripNanosByNodeId().getOrDefault(peerId, 0L);
+    // An unknown round trip counts as fast, so that a leader which gets no reports is slow.
+    return getReport(reporterId).roundTripNanosByNodeId().getOrDefault(peerId, 1L);
   }
 
-  /** Only a minority can be above the median, which bounds how many nodes are judged slow. */
-  private long computeMedian(ToLongFunction<NodeState> measure) {
-    long[] values =
-        nodes.values().stream()
-            .filter(node -> !node.isUnresponsive)
-            .mapToLong(measure)
-            .sorted()
-            .toArray();
-    return values[values.length / 2];
+  private HealthReport getReport(int nodeId) {
+    return Objects.requireNonNullElse(getNode(nodeId).report, NO_REPORT);
   }
 }

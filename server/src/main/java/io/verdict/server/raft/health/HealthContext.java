@@ -2,6 +2,7 @@ package io.verdict.server.raft.health;
 
 import io.verdict.server.raft.context.HostContext;
 import io.verdict.server.raft.context.ReplicaContext;
+import io.verdict.server.runtime.LoopLoad;
 import java.util.Collection;
 
 /** The measurements of one event loop. */
@@ -14,4 +15,9 @@ public interface HealthContext extends HostContext {
   int getLossPerMille();
 
   long getOtherLoopStallNanos();
+
+  LoopLoad getLoad();
+
+  /** Returns the cores that all event loops of this node use. */
+  double getNodeUtilization();
 }

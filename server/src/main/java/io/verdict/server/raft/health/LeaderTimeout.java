@@ -1,9 +1,10 @@
 package io.verdict.server.raft.health;
 
+import com.google.common.primitives.Longs;
 import io.verdict.protocol.timing.ElectionTiming;
+import io.verdict.server.liveness.HealthTable;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * How long an elected leader may be silent. The timeout grows while pauses are common, as on a
@@ -14,8 +15,6 @@ public final class LeaderTimeout {
 
   private final HealthContext host;
   private final ElectionTiming timing;
-  private final Map<Integer, PauseHistory> peerPauses = new TreeMap<>();
-  private final PauseHistory ownPauses = new PauseHistory();
 
   private long timeoutNanos;
   private long graceEndNanos = Long.MIN_VALUE;
@@ -28,10 +27,13 @@ public final class LeaderTimeout {
     timeoutNanos = timing.getMinLeaderTimeoutNanos();
   }
 
-  public long getNanos() {
-    return host.getNowNanos() < graceEndNanos
-        ? graceFactor * timing.getMaxLeaderTimeoutNanos()
-        : timeoutNanos;
+  /** Returns the timeout of a node whose loop last reported {@code queueDelayNanos}. */
+  public long getNanos(long queueDelayNanos) {
+    long maxNanos = timing.getMaxLeaderTimeoutNanos();
+    return Math.max(
+        host.getNowNanos() < graceEndNanos ? graceFactor * maxNanos : timeoutNanos,
+        Math.min(
+            host.getTiming().getQueuedResponseNanos(queueDelayNanos), MAX_GRACE_FACTOR * maxNanos));
   }
 
   /**
@@ -50,46 +52,18 @@ public final class LeaderTimeout {
 
   /** Must be called once per heartbeat interval. */
   public void updateTimeout(List<Integer> peerIds) {
-    long nowNanos = host.getLoop().getMonotonicNanos();
     PeerMonitor monitor = host.getPeerMonitor();
-    ownPauses.addPause(monitor.getLastDelayNanos(), nowNanos);
-    long longestNanos = ownPauses.longestNanos;
-    long secondLongestNanos = ownPauses.longestNanos;
-    for (int peerId : peerIds) {
-      PauseHistory history = peerPauses.computeIfAbsent(peerId, unused -> new PauseHistory());
-      history.recordSilence(monitor.getSilenceNanos(peerId), nowNanos);
-      secondLongestNanos =
-          Math.max(secondLongestNanos, Math.min(longestNanos, history.longestNanos));
-      longestNanos = Math.max(longestNanos, history.longestNanos);
-    }
+    LongStream peerPauses = peerIds.stream().mapToLong(monitor::getPauseNanos);
+    // This node's pauses count twice, since its view of the peers is then unreliable.
+    long ownPauseNanos = monitor.getPauseNanos(host.getNodeId());
     long toleratedNanos =
         Math.max(
-            2 * secondLongestNanos,
+            HealthTable.computeCommonSilenceNanos(
+                host.getTiming(),
+                LongStream.concat(peerPauses, LongStream.of(ownPauseNanos, ownPauseNanos))),
             host.getTiming().getSaturatedResponseNanos(monitor.getLoopDelayNanos()));
     timeoutNanos =
-        Math.max(
-            timing.getMinLeaderTimeoutNanos(),
-            Math.min(toleratedNanos, timing.getMaxLeaderTimeoutNanos()));
-  }
-
-  /** The longest recent pause of one node. */
-  private final class PauseHistory {
-    long longestNanos;
-    private long expiryNanos;
-    private long silenceNanos;
-
-    void recordSilence(long currentSilenceNanos, long nowNanos) {
-      addPause(currentSilenceNanos < silenceNanos ? silenceNanos : 0, nowNanos);
-      silenceNanos = currentSilenceNanos;
-    }
-
-    void addPause(long pauseNanos, long nowNanos) {
-      // A longer pause was an outage, which says nothing about the delays of healthy nodes.
-      if (pauseNanos <= timing.getReportLifetimeNanos()
-          && (pauseNanos >= longestNanos || nowNanos >= expiryNanos)) {
-        longestNanos = pauseNanos;
-        expiryNanos = nowNanos + timing.getMemoryNanos();
-      }
-    }
+        Longs.constrainToRange(
+            toleratedNanos, timing.getMinLeaderTimeoutNanos(), timing.getMaxLeaderTimeoutNanos());
   }
 }

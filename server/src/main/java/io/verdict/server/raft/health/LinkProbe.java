@@ -1,21 +1,26 @@
 package io.verdict.server.raft.health;
 
+import com.google.common.primitives.Longs;
 import io.verdict.protocol.message.RaftMessage.Heartbeat;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.server.liveness.RecentMaximum;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Measures the round trip to one event loop of a peer, with one heartbeat in flight. Every round
- * adds a sample, so that a slow period is weighted by its duration. Silence is counted in rounds,
- * so that a pause of this loop counts as one round at most.
+ * Measures the round trip to one event loop of a peer, and the gaps between its packets. Every
+ * round sends a heartbeat, unless one is overdue, and adds a sample, so that a slow period is
+ * weighted by its duration. A round adds at most one interval to a silence, so that a pause of this
+ * loop is not the peer's.
  */
 final class LinkProbe {
   private static final int WINDOW_ROUND_COUNT = 30;
 
-  /** A response names no heartbeat, so a round trip longer than this may be underestimated. */
-  private static final int RESEND_ROUND_COUNT = 20;
+  /** High enough to include the jitter of a healthy link. */
+  private static final int GAP_PERCENTILE = 90;
+
+  private static final long NONE = Long.MAX_VALUE;
 
   final int nodeId;
 
@@ -24,20 +29,24 @@ final class LinkProbe {
 
   private final HealthContext host;
   private final SampleWindow roundTrips = new SampleWindow(WINDOW_ROUND_COUNT);
+  private final SampleWindow gaps = new SampleWindow(WINDOW_ROUND_COUNT);
+  private final RecentMaximum pauses;
   private @Nullable Connection connection;
   private @Nullable NodeIdentity measuredIdentity;
   private boolean hasResponded;
-  private boolean isPending;
-  private int pendingRoundCount;
-  private int silentRoundCount;
-  private long sendNanos;
+
+  /** When the oldest unanswered heartbeat was sent, or {@link #NONE}. */
+  private long pendingNanos = NONE;
+
+  private long lastSendNanos;
   private long lastReceiveNanos;
   private long lastRoundTripNanos;
-  private long toleranceNanos;
+  private long silenceNanos;
 
   LinkProbe(HealthContext host, int nodeId) {
     this.host = host;
     this.nodeId = nodeId;
+    pauses = new RecentMaximum(host.getTiming().getPauseMemoryNanos());
   }
 
   @Nullable Connection getConnection() {
@@ -45,13 +54,18 @@ final class LinkProbe {
   }
 
   /** A first connection may be slow to open, so silence counts only after a first response. */
-  int getSilentRoundCount() {
-    return hasResponded ? silentRoundCount : 0;
+  long getSilenceNanos() {
+    return hasResponded ? silenceNanos : 0;
   }
 
-  /** Returns a high round trip from before the current silence, which would otherwise raise it. */
-  long getToleranceNanos() {
-    return toleranceNanos;
+  /** Returns by how much the silence exceeds the usual gap between the peer's packets. */
+  long getExcessSilenceNanos() {
+    return getSilenceNanos() - gaps.getPercentile(GAP_PERCENTILE);
+  }
+
+  /** Returns the longest recent silence that has ended. */
+  long getPauseNanos() {
+    return pauses.getValue();
   }
 
   long getRoundTripNanos(int percentile) {
@@ -62,12 +76,12 @@ final class LinkProbe {
     Connection current = host.getAppendConnection(nodeId, groupId);
     if (current == null) {
       connection = null;
-      silentRoundCount++;
+      silenceNanos += host.getTiming().getProbeIntervalNanos();
       return;
     }
     if (!current.equals(connection)) {
       connection = current;
-      isPending = false;
+      pendingNanos = NONE;
     }
     NodeIdentity identity = current.getPeer().node();
     if (!Objects.equals(identity, measuredIdentity)) {
@@ -75,28 +89,46 @@ final class LinkProbe {
       lastRoundTripNanos = 0;
       roundTrips.clearSamples();
     }
-    // A heartbeat that is queued behind bulk data is late, but the peer still acknowledges that.
-    boolean isSilent = isPending && current.getLastReceiveNanos() == lastReceiveNanos;
-    silentRoundCount = isSilent ? silentRoundCount + 1 : 0;
-    lastReceiveNanos = current.getLastReceiveNanos();
-    roundTrips.addSample(Math.max(lastRoundTripNanos, isPending ? nowNanos - sendNanos : 0));
-    if (!isPending) {
-      isPending = true;
-      pendingRoundCount = 0;
-      sendNanos = nowNanos;
-      toleranceNanos = getRoundTripNanos(90);
-    }
-    if (pendingRoundCount++ % RESEND_ROUND_COUNT == 0) {
-      current.send(new Heartbeat(host.getStore().getSyncedWalPosition()));
+    measureSilence(current.getLastReceiveNanos(), nowNanos);
+    long waitNanos = nowNanos - Math.min(pendingNanos, nowNanos);
+    roundTrips.addSample(Math.max(lastRoundTripNanos, waitNanos));
+    // This bounds the heartbeats that wait for a paused peer, or behind bulk data.
+    if (waitNanos < lastRoundTripNanos + host.getTiming().getSuspicionNanos()
+        || nowNanos - lastSendNanos >= host.getTiming().getBrokerTimeoutNanos()) {
+      pendingNanos = Math.min(pendingNanos, nowNanos);
+      lastSendNanos = nowNanos;
+      current.send(new Heartbeat(host.getStore().getSyncedWalPosition(), nowNanos));
     }
   }
 
-  void recordResponse() {
+  private void measureSilence(long receiveNanos, long nowNanos) {
+    long intervalNanos = host.getTiming().getProbeIntervalNanos();
+    if (receiveNanos == lastReceiveNanos && pendingNanos != NONE) {
+      silenceNanos += intervalNanos;
+      return;
+    }
+    long gapNanos = Longs.constrainToRange(nowNanos - receiveNanos, 0, intervalNanos);
+    // The silence has ended at some time since the previous round.
+    long pauseNanos = getSilenceNanos() + intervalNanos / 2;
+    // A longer one was an outage, which says nothing about the pauses of healthy nodes.
+    if (pauseNanos <= host.getTiming().getBrokerTimeoutNanos()) {
+      pauses.addSample(pauseNanos, nowNanos);
+    }
+    gaps.addSample(gapNanos);
+    silenceNanos = gapNanos;
+    lastReceiveNanos = receiveNanos;
+  }
+
+  /** {@code sendNanos} is 0 from release 0.3, and then stands for the oldest heartbeat. */
+  void recordResponse(long sendNanos) {
     hasResponded = true;
-    if (isPending) {
-      isPending = false;
-      silentRoundCount = 0;
-      lastRoundTripNanos = host.getNowNanos() - sendNanos;
+    if (pendingNanos != NONE) {
+      long answeredNanos = sendNanos == 0 ? pendingNanos : sendNanos;
+      lastRoundTripNanos = host.getNowNanos() - answeredNanos;
+      pendingNanos =
+          answeredNanos >= lastSendNanos
+              ? NONE
+              : Math.min(answeredNanos + host.getTiming().getProbeIntervalNanos(), lastSendNanos);
     }
   }
 }

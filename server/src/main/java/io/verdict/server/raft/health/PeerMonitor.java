@@ -2,6 +2,7 @@ package io.verdict.server.raft.health;
 
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.net.Connection;
+import io.verdict.server.liveness.RecentMaximum;
 import io.verdict.server.raft.context.ReplicaContext;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,6 +30,7 @@ public final class PeerMonitor {
 
   private final HealthContext host;
   private final SampleWindow loopDelays = new SampleWindow(DELAY_WINDOW_ROUND_COUNT);
+  private final RecentMaximum ownPauses;
   private final List<Runnable> listeners = new ArrayList<>();
   private final Map<Integer, Integer> loopCountsByNodeId = new HashMap<>();
   private final Map<Connection, LinkProbe> probesByConnection = new HashMap<>();
@@ -38,10 +40,10 @@ public final class PeerMonitor {
 
   private int roundsUntilRefresh;
   private long lastRoundNanos;
-  private long lastDelayNanos;
 
   public PeerMonitor(HealthContext host) {
     this.host = host;
+    ownPauses = new RecentMaximum(host.getTiming().getPauseMemoryNanos());
     lastRoundNanos = host.getLoop().getMonotonicNanos();
     host.getLoop().scheduleRepeating(host.getTiming().getProbeIntervalNanos(), this::runRound);
   }
@@ -65,32 +67,31 @@ public final class PeerMonitor {
     return getMaximum(nodeId, probe -> probe.getRoundTripNanos(percentile));
   }
 
-  /** Returns for how long {@code nodeId} has been unconnected, or has ignored a heartbeat. */
+  /** Returns for how long {@code nodeId} has been unconnected, or has sent nothing. */
   public long getSilenceNanos(int nodeId) {
-    return getMaximum(nodeId, LinkProbe::getSilentRoundCount)
-        * host.getTiming().getProbeIntervalNanos();
+    return getMaximum(nodeId, LinkProbe::getSilenceNanos);
   }
 
-  /** Returns whether the silence of {@code nodeId} is too long for its recent round trips. */
+  /** Returns whether the silence of {@code nodeId} is too long for its usual traffic. */
   public boolean isSilent(int nodeId) {
-    return getMaximum(nodeId, this::getExcessSilenceNanos) >= host.getTiming().getSuspicionNanos()
+    return getMaximum(nodeId, LinkProbe::getExcessSilenceNanos)
+            >= host.getTiming().getSuspicionNanos()
         && getSilenceNanos(nodeId)
             >= host.getTiming().getSaturatedResponseNanos(getLoopDelayNanos());
+  }
+
+  /**
+   * Returns the longest recent silence of {@code nodeId} that has ended, or this loop's own pause.
+   */
+  public long getPauseNanos(int nodeId) {
+    return nodeId == host.getNodeId()
+        ? ownPauses.getValue()
+        : getMaximum(nodeId, LinkProbe::getPauseNanos);
   }
 
   /** Returns a high percentile of this loop's recent timer delays, which show saturation. */
   public long getLoopDelayNanos() {
     return loopDelays.getPercentile(DELAY_PERCENTILE);
-  }
-
-  /** Returns how late the current round has started. */
-  long getLastDelayNanos() {
-    return lastDelayNanos;
-  }
-
-  private long getExcessSilenceNanos(LinkProbe probe) {
-    return probe.getSilentRoundCount() * host.getTiming().getProbeIntervalNanos()
-        - probe.getToleranceNanos();
   }
 
   /** Returns whether this node and those of {@code peerIds} that are not silent are a majority. */
@@ -102,10 +103,10 @@ public final class PeerMonitor {
     return probesByConnection.containsKey(connection);
   }
 
-  public void recordResponse(Connection connection) {
+  public void recordResponse(Connection connection, long sendNanos) {
     LinkProbe probe = probesByConnection.get(connection);
     if (probe != null) {
-      probe.recordResponse();
+      probe.recordResponse(sendNanos);
     }
   }
 
@@ -128,10 +129,12 @@ public final class PeerMonitor {
 
   private void measureLoopDelay() {
     long nowNanos = host.getLoop().getMonotonicNanos();
-    lastDelayNanos =
-        Math.max(0, nowNanos - lastRoundNanos - host.getTiming().getProbeIntervalNanos());
+    long gapNanos = nowNanos - lastRoundNanos;
     lastRoundNanos = nowNanos;
-    loopDelays.addSample(lastDelayNanos);
+    loopDelays.addSample(Math.max(0, gapNanos - host.getTiming().getProbeIntervalNanos()));
+    if (gapNanos <= host.getTiming().getBrokerTimeoutNanos()) {
+      ownPauses.addSample(gapNanos, nowNanos);
+    }
   }
 
   private void runRound() {

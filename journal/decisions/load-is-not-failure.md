@@ -1,0 +1,52 @@
+# Load is not failure
+
+## Problem
+
+Brokers and controllers were judged by separate code, and neither knew a node's load. Each bounded its mistakes with timers instead:
+a minute's hold-down per cell, a third of the cluster per minute, 6 s after two other racks, and a controller's cooldown with three exceptions.
+
+- They still allowed one or two wrong moves per group. On 200 simulated brokers, an overload caused 15 elections in 8 s.
+- They delayed real failovers. A second zone loss within a minute waited for the heartbeat timeout: 835 to 885 ms instead of 180 ms, and 1,140 to 1,260 ms instead of 570 ms under jitter.
+- A broker that became slow as its peer was demoted kept its leaderships for a minute.
+
+## Decision
+
+| Question | Rule | Code |
+|---|---|---|
+| Is a node worse than its peers? | One comparison of round trips, loss and stalls serves both roles. The brokers' rule was already a generalization of the controllers'. | `HealthTable` |
+| Is it only busy? | Reports carry `LoopLoad`. A node is busy above 1.2 times the highest utilization at which any node stayed fast for 3 s in the last minute, or if it uses half a core and its own queue explains its round trip. A busy node neither loses nor gets a leadership for slowness. | `ProvenLoad` |
+| Is its silence a fault? | It must exceed 1.5 times the pauses that a tenth of the nodes have had, and six times the node's last reported queue delay. | `HealthTable`, `LeaderTimeout` |
+
+A node's own past counts as a peer. Comparing only current loads would never demote the broker of a hot key, or a controller with two shards.
+Utilization is summed over the loops, because on separate machines the queue was in the host's network, which all loops share.
+
+Two bounds remain, because a silent node or a stalled disk reports no load: the brokers of a cell are demoted one at a time, and the last of them is not demoted
+if both others have had a brief fault within a minute. Without the second, disks that stalled in turn moved 17 leaderships instead of at most 10.
+
+**Silence counts from the last packet.** It used to count from an unanswered heartbeat, plus the round trip. Heartbeats now repeat their send time, so several can be in flight,
+and the tolerance is the usual gap between packets, which is short on a busy link.
+
+## Results
+
+Simulated, one seed each. The failovers have 5 controllers, 15 brokers, 1,200 checkouts/s and Kafka's real consumer.
+
+| Case | Before | After |
+|---|---|---|
+| Paused broker in the storm, until its partitions serve; six faults | 555 to 595 ms, and 765 ms with an fsync stall | 480 to 505 ms, and 755 ms |
+| `overload_200`: elections in seconds 5 to 12 | 15 | 3 |
+
+The second row also includes the batched votes, so it does not isolate this change.
+
+On the stand-in under `failures`, one run each, a paused broker was demoted after 516, 660, 699 and 598 ms before, and 798, 454, 390 and 351 ms after. There were 28 and 16 elections after the founding.
+Both runs were overloaded from their ramp on, which was too steep, so they say nothing about latency.
+
+## Wrong guesses and costs
+
+- **That `LoopLoad` can replace the percentile of timer delays.** It leaves out pauses by design, and frequent pauses of all nodes must still extend the timeouts.
+- **That the old tests modelled load.** They delayed a leader's packets and used no CPU, which is exactly a fault. They now charge CPU too, and expect no move instead of one or two.
+- A node whose CPU is slower looks busy, and keeps its leaderships. So does a node that has a real fault just after its load has risen above all recent ones.
+- A node of release 0.3 reports no load, so during a rolling upgrade it never counts as busy.
+
+## Not built
+
+The probes are still per pair of event loops, and `NodeLink`, the brokers' heartbeats and the gateways' polls are separate, so an idle cluster sends as many messages as before.
