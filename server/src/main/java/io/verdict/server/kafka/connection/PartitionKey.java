@@ -70,6 +70,20 @@ public record PartitionKey(String topicName, Uuid topicId, int index)
         : metadata.getTopic(topicName);
   }
 
+  // A record's generated methods are not inlined, and each fetched partition calls these twice.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof PartitionKey key
+        && index == key.index
+        && topicId.equals(key.topicId)
+        && topicName.equals(key.topicName);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * (31 * topicName.hashCode() + topicId.hashCode()) + index;
+  }
+
   @Override
   public int compareTo(PartitionKey other) {
     return ORDER.compare(this, other);

@@ -65,10 +65,10 @@ final class FetchSession implements ConnectionAttachment {
   private final Map<PartitionKey, SessionPartition> partitions = new LinkedHashMap<>();
 
   /** The partitions that the next response should contain, in the order they became ready. */
-  private final Set<SessionPartition> readyPartitions = new LinkedHashSet<>();
+  private final PartitionQueue readyPartitions = new PartitionQueue(0);
 
   /** The partitions whose watch the next fetch may have to restart. */
-  private final Set<SessionPartition> unverifiedPartitions = new LinkedHashSet<>();
+  private final PartitionQueue unverifiedPartitions = new PartitionQueue(1);
 
   private final Set<SessionPartition> suspendedPartitions = new LinkedHashSet<>();
 
@@ -162,7 +162,7 @@ final class FetchSession implements ConnectionAttachment {
     partition.fetchOffset = parameters.fetchOffset();
     partition.expectedLeaderEpoch = parameters.currentLeaderEpoch();
     partition.maxBytes = maxBytes;
-    unverifiedPartitions.add(partition);
+    unverifiedPartitions.addPartition(partition);
     if (partitions.size() > RequestReader.MAX_ELEMENT_COUNT) {
       throw new InvalidRequestException(
           "The fetch session exceeds " + RequestReader.MAX_ELEMENT_COUNT + " partitions");
@@ -173,7 +173,7 @@ final class FetchSession implements ConnectionAttachment {
     SessionPartition partition = partitions.remove(key);
     if (partition != null) {
       stopWatch(partition);
-      unverifiedPartitions.remove(partition);
+      unverifiedPartitions.removePartition(partition);
     }
   }
 
@@ -182,16 +182,15 @@ final class FetchSession implements ConnectionAttachment {
     fetch = started;
     int waitMillis = Math.min(data.maxWaitMs(), MAX_WAIT_MILLIS);
     if (pollAccessChange()) {
-      unverifiedPartitions.addAll(partitions.values());
+      unverifiedPartitions.addPartitions(partitions.values());
     }
-    for (SessionPartition partition : unverifiedPartitions) {
+    for (SessionPartition partition : unverifiedPartitions.takePartitions()) {
       verifyWatch(partition, request);
       if (partition.error != Errors.NONE) {
-        readyPartitions.add(partition);
+        readyPartitions.addPartition(partition);
         waitMillis = Math.min(waitMillis, ERROR_WAIT_MILLIS);
       }
     }
-    unverifiedPartitions.clear();
     isIdle = false;
     resumeWatches();
     completeFetchIfReady();
@@ -221,10 +220,10 @@ final class FetchSession implements ConnectionAttachment {
       if (partition.watch != null && hasMovedAway(partition.groupId)) {
         stopWatch(partition);
         recordError(partition, Errors.NOT_LEADER_OR_FOLLOWER);
-        readyPartitions.add(partition);
+        readyPartitions.addPartition(partition);
       } else if (topics.add(partition.key.getTopicKey())) {
         partition.needsMetadataRefresh = true;
-        readyPartitions.add(partition);
+        readyPartitions.addPartition(partition);
         hasNewError = true;
       }
     }
@@ -250,6 +249,13 @@ final class FetchSession implements ConnectionAttachment {
   }
 
   private void verifyWatch(SessionPartition partition, KafkaRequest request) {
+    long metadataVersion = loop.getMetadata().getVersion();
+    if (partition.watch != null
+        && partition.verifiedVersion == metadataVersion
+        && partition.fetchOffset == partition.bufferOffset) {
+      return;
+    }
+    partition.verifiedVersion = metadataVersion;
     boolean isAllowed = partition.key.isAllowed(request, Operation.READ, loop.getMetadata());
     int groupId = isAllowed ? partition.key.findGroupId(loop.getMetadata()) : PartitionKey.NO_GROUP;
     if (partition.watch != null
@@ -288,7 +294,7 @@ final class FetchSession implements ConnectionAttachment {
     partition.error = Errors.NONE;
     partition.isStarting = true;
     startingCount++;
-    readyPartitions.add(partition);
+    readyPartitions.addPartition(partition);
     partition.isProxied = ProxySelector.isProxied(request);
     callWatcher(partition, watch, Watcher::startWatch);
   }
@@ -316,7 +322,7 @@ final class FetchSession implements ConnectionAttachment {
   }
 
   private void stopWatch(SessionPartition partition) {
-    readyPartitions.remove(partition);
+    readyPartitions.removePartition(partition);
     PartitionWatch watch = partition.watch;
     if (watch == null) {
       return;
@@ -368,7 +374,7 @@ final class FetchSession implements ConnectionAttachment {
     }
     clearStarting(partition);
     partition.recordState(update);
-    readyPartitions.add(partition);
+    readyPartitions.addPartition(partition);
     hasNewError |= update.error() != Errors.NONE;
     partition.bufferedBatches.addAll(update.batches());
     bufferedBytes += update.sizeBytes();
@@ -416,11 +422,10 @@ final class FetchSession implements ConnectionAttachment {
     FetchResponseBuilder response =
         new FetchResponseBuilder(loop.getMetadata(), pending.request.getVersion(), sessionId);
     if (pending.isFull) {
-      readyPartitions.addAll(partitions.values());
+      readyPartitions.addPartitions(partitions.values());
     }
-    List<SessionPartition> candidates = new ArrayList<>(readyPartitions);
+    List<SessionPartition> candidates = readyPartitions.takePartitions();
     List<SessionPartition> partlySent = new ArrayList<>();
-    readyPartitions.clear();
     hasNewError = false;
     responseCount++;
     int sizeBytes = 0;
@@ -428,8 +433,8 @@ final class FetchSession implements ConnectionAttachment {
       if (partition.needsMetadataRefresh) {
         partition.needsMetadataRefresh = false;
         response.addPartition(partition, MemoryRecords.EMPTY, Errors.NOT_LEADER_OR_FOLLOWER);
-        unverifiedPartitions.add(partition);
-        readyPartitions.add(partition);
+        unverifiedPartitions.addPartition(partition);
+        readyPartitions.addPartition(partition);
         continue;
       }
       // Buffered records are committed, so they are sent before a later error.
@@ -446,11 +451,11 @@ final class FetchSession implements ConnectionAttachment {
         partition.lastResponseNumber = responseCount;
       }
       if (hasRecords || partition.error != Errors.NONE) {
-        unverifiedPartitions.add(partition);
+        unverifiedPartitions.addPartition(partition);
       }
       // A partition that was served goes behind those that were not, in both queues.
       if (isDelayed) {
-        readyPartitions.add(partition);
+        readyPartitions.addPartition(partition);
       } else if (!partition.bufferedBatches.isEmpty()) {
         partlySent.add(partition);
       }
@@ -458,7 +463,7 @@ final class FetchSession implements ConnectionAttachment {
         suspendedPartitions.add(partition);
       }
     }
-    readyPartitions.addAll(partlySent);
+    readyPartitions.addPartitions(partlySent);
     bufferedBytes -= sizeBytes;
     if (sizeBytes > 0) {
       // The next records are read while the client processes these.
@@ -483,10 +488,10 @@ final class FetchSession implements ConnectionAttachment {
         isIdle = true;
         partitions.values().forEach(this::stopWatch);
         // The watches that restart first get the memory, so the least recently served go first.
-        unverifiedPartitions.clear();
+        unverifiedPartitions.takePartitions();
         partitions.values().stream()
             .sorted(Comparator.comparingLong(partition -> partition.lastResponseNumber))
-            .forEachOrdered(unverifiedPartitions::add);
+            .forEachOrdered(unverifiedPartitions::addPartition);
       }
       if (loop.node.responseBudget.isNearlyExhausted()) {
         // Unread responses would keep their memory from the other consumers for minutes.

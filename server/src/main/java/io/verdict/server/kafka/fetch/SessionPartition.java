@@ -21,6 +21,12 @@ final class SessionPartition {
   int expectedLeaderEpoch;
   int maxBytes;
 
+  /** The {@link PartitionQueue}s that it is in. */
+  int queueBits;
+
+  /** The metadata version at which its group id and the client's permission were last checked. */
+  long verifiedVersion;
+
   int groupId = PartitionKey.NO_GROUP;
   @Nullable PartitionWatch watch;
 
@@ -72,13 +78,18 @@ final class SessionPartition {
     if (sizeBytes == 0) {
       return MemoryRecords.EMPTY;
     }
+    Objects.requireNonNull(watch).budget.releaseBytes(sizeBytes);
+    ByteBuffer first = bufferedBatches.getFirst();
+    if (first.remaining() == sizeBytes) {
+      bufferOffset = PartitionWatcher.getEndOffset(first);
+      return MemoryRecords.readableRecords(bufferedBatches.removeFirst());
+    }
     ByteBuffer records = ByteBuffer.allocate(sizeBytes);
     while (records.hasRemaining()) {
       ByteBuffer batch = bufferedBatches.removeFirst();
-      records.put(batch.duplicate());
       bufferOffset = PartitionWatcher.getEndOffset(batch);
+      records.put(batch);
     }
-    Objects.requireNonNull(watch).budget.releaseBytes(sizeBytes);
     return MemoryRecords.readableRecords(records.flip());
   }
 }

@@ -29,6 +29,10 @@ final class BlockingTimeouts {
 
   /** Starts, continues or enforces the timeouts of {@code blockers}, and cancels all others. */
   void checkBlockers(List<PartitionTransaction> blockers) {
+    if (blockers.isEmpty()) {
+      deadlineNanosByBlocker = Map.of();
+      return;
+    }
     if (context.config().blockingTimeout().equals(BrokerConfig.NO_BLOCKING_TIMEOUT)) {
       return;
     }

@@ -190,7 +190,7 @@ public final class PartitionDeferrals {
       return;
     }
     long nowNanos = context.loop().getMonotonicNanos();
-    if (!isBlocked()) {
+    if (!isBlocked() || !hasSlowFirstTransaction(nowNanos)) {
       blockingTimeouts.checkBlockers(List.of());
     } else if (nowNanos >= nextScanNanos) {
       nextScanNanos =
@@ -202,6 +202,12 @@ public final class PartitionDeferrals {
     }
     scheduleAdvance();
     schedulePollIfNeeded();
+  }
+
+  /** Most partitions are blocked only for a moment, and then need no scan. */
+  private boolean hasSlowFirstTransaction(long nowNanos) {
+    return nowNanos - state.getOpenTransactions().iterator().next().placementNanos
+        >= scheduler.getDelayNanos();
   }
 
   private void scanBlockers(long nowNanos) {

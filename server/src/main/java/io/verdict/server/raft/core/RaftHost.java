@@ -98,7 +98,8 @@ public final class RaftHost implements ReplicaHost, HealthContext {
     this.positionRecorder = positionRecorder;
     this.config = config;
     timing = new ReplicationTiming(context.cluster().getTiming());
-    throttle = new CatchUpThrottle(context.loop(), config.catchUpBytesPerSecond());
+    throttle =
+        new CatchUpThrottle(context.loop(), context.background(), config.catchUpBytesPerSecond());
     peerMonitor = new PeerMonitor(this);
     sharedConnections = new SharedConnections(getNodeId());
     batchReceiver = new BatchReceiver(this);

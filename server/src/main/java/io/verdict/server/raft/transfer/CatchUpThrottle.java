@@ -6,6 +6,7 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.raft.context.HostContext;
 import io.verdict.server.raft.context.ReplicaContext;
+import io.verdict.server.runtime.BackgroundQueue;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.function.BooleanSupplier;
@@ -20,7 +21,10 @@ public final class CatchUpThrottle {
   /** A read takes several iterations, so one at a time would starve catch-up on a busy loop. */
   private static final int MAX_RUNNING_COUNT = 4;
 
+  private static final int ESTIMATED_READ_BYTES = 256 << 10;
+
   private final EventLoop loop;
+  private final BackgroundQueue background;
   private final long bytesPerSecond;
   private final ArrayDeque<QueuedRead> queue = new ArrayDeque<>();
 
@@ -38,7 +42,8 @@ public final class CatchUpThrottle {
 
   private record QueuedRead(Read read, BooleanSupplier isUrgent) {}
 
-  public CatchUpThrottle(EventLoop loop, long bytesPerSecond) {
+  public CatchUpThrottle(EventLoop loop, BackgroundQueue background, long bytesPerSecond) {
+    this.background = background;
     this.loop = loop;
     this.bytesPerSecond = bytesPerSecond;
   }
@@ -49,6 +54,31 @@ public final class CatchUpThrottle {
    * groups of the controllers, so their urgent reads bypass the rate limit.
    */
   public void submitRead(Read read, ReplicaContext replica, int nodeId) {
+    if (GroupIds.isPartition(replica.getGroupId())
+        && replica.getVoters().stream().noneMatch(voter -> voter.nodeId() == nodeId)) {
+      submitRebuildRead(read, replica, nodeId);
+    } else {
+      queueRead(read, replica, nodeId);
+    }
+  }
+
+  /** No quorum waits for a new replica, so its reads yield to commits. */
+  private void submitRebuildRead(Read read, ReplicaContext replica, int nodeId) {
+    Read chargedRead =
+        onComplete ->
+            read.start(
+                sizeBytes -> {
+                  background.chargeBytes(sizeBytes - ESTIMATED_READ_BYTES);
+                  onComplete.accept(sizeBytes);
+                });
+    background.submitTask(
+        BackgroundQueue.Kind.REBUILD,
+        /* rank= */ 0,
+        ESTIMATED_READ_BYTES,
+        () -> queueRead(chargedRead, replica, nodeId));
+  }
+
+  private void queueRead(Read read, ReplicaContext replica, int nodeId) {
     QueuedRead queued = new QueuedRead(read, () -> replica.isQuorumWaitingFor(nodeId));
     queue.add(queued);
     if (!GroupIds.isPartition(replica.getGroupId())) {
