@@ -265,6 +265,70 @@ final class BackupCommand {
                             RecoveryReport.describeBatches(undeliveredBatches), consequences))));
   }
 
+  @Command(
+      name = "follow",
+      description =
+          "Keep one node of a standby cluster close to an online backup. It exits with 0 at the promotion; then start the node.")
+  void followArchive(
+      @Option(
+              names = "--standby",
+              required = true,
+              paramLabel = "NAME",
+              description = "The name that all nodes of this standby share.")
+          String standbyName,
+      @Option(
+              names = "--node-id",
+              required = true,
+              paramLabel = "ID",
+              description = "The node.id of the primary's node that this one replaces.")
+          int nodeId,
+      @Option(
+              names = "--data-dir",
+              required = true,
+              paramLabel = "DIR",
+              description = "Its data.dir, which must be empty at first.")
+          Path dataDirectory,
+      @Mixin ArchiveOptions archive,
+      @Mixin OutputOptions output)
+      throws IOException {
+    if (nodeId < 0) {
+      throw new IllegalArgumentException("--node-id must be at least 0, but is " + nodeId);
+    }
+    new OnlineBackup(archive.openStore(), output).followArchive(standbyName, nodeId, dataDirectory);
+  }
+
+  @Command(
+      name = "promote",
+      description =
+          "Replace the primary cluster by a standby. It fences the primary permanently, and ends the backup.")
+  void promoteStandby(
+      @Option(
+              names = "--standby",
+              required = true,
+              paramLabel = "NAME",
+              description = "The standby's name.")
+          String standbyName,
+      @Option(
+              names = "--confirm-primary-stopped",
+              description =
+                  "Do not wait for the primary, which no client can reach any more. Its work after the last restore point is lost.")
+          boolean isPrimaryStopped,
+      @Mixin ArchiveOptions archive,
+      @Mixin ClientOptions client,
+      @Mixin OutputOptions output)
+      throws IOException {
+    boolean hasPrimary = client.bootstrapServers != null || client.configFile != null;
+    if (!hasPrimary && !isPrimaryStopped) {
+      throw new IllegalArgumentException(
+          "Give the primary's --bootstrap-server, or --confirm-primary-stopped if it is gone");
+    }
+    new OnlineBackup(archive.openStore(), output)
+        .promoteStandby(
+            standbyName,
+            isPrimaryStopped,
+            hasPrimary ? new ClientConfig(client.readProperties()) : null);
+  }
+
   private static String describeDefects(ClusterBackup.Summary summary) {
     StringBuilder text = new StringBuilder();
     if (!summary.missingNodeIds().isEmpty()) {

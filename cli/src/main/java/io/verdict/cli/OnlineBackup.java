@@ -1,39 +1,50 @@
 package io.verdict.cli;
 
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.RateLimiter;
 import io.verdict.client.ClusterLoss;
 import io.verdict.client.internal.ClientConfig;
 import io.verdict.runtime.FileDisk;
 import io.verdict.server.backup.archive.Archive;
 import io.verdict.server.backup.archive.ArchiveException;
+import io.verdict.server.backup.archive.AsyncArchive;
 import io.verdict.server.backup.archive.Catalog;
 import io.verdict.server.backup.archive.ChainReader;
 import io.verdict.server.backup.archive.Manifest;
 import io.verdict.server.backup.archive.ObjectStore;
+import io.verdict.server.backup.archive.Promotion;
+import io.verdict.server.backup.call.BackupException;
 import io.verdict.server.backup.call.Steps;
 import io.verdict.server.backup.copy.Archiver;
+import io.verdict.server.backup.copy.Failover;
+import io.verdict.server.backup.restore.MetadataReader;
 import io.verdict.server.backup.restore.NodeRestorer;
 import io.verdict.server.backup.restore.RestoredCluster;
+import io.verdict.server.backup.restore.StandbyNode;
 import io.verdict.server.coordinator.store.RocksDbLibrary;
 import io.verdict.server.coordinator.store.RocksDbStoreFactory;
 import io.verdict.server.identity.DataDirectory;
-import io.verdict.server.recovery.backup.ClusterBackup;
 import io.verdict.server.wal.StorageConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The subcommands of {@code verdict backup} for a backup in {@code store}. */
 record OnlineBackup(ObjectStore store, OutputOptions output) {
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration FENCE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(10);
 
   /** {@code storedBytes} is the size of the point's chain up to it. */
@@ -62,6 +73,29 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
       List<Integer> controllerIds,
       List<Integer> brokerIds,
       List<String> consequences) {}
+
+  /** {@code primaryFenced} is null for a node of the standby, which does not know it. */
+  record PromotionReport(
+      String standby,
+      @JsonUnwrapped PointReport point,
+      boolean lossless,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean primaryFenced) {
+    String formatText() {
+      String fence =
+          primaryFenced == null
+              ? ""
+              : primaryFenced
+                  ? " The primary is fenced."
+                  : " The primary is not fenced yet, so keep it stopped.";
+      return "The standby %s is promoted at the restore point %s from %s.%s %s"
+          .formatted(
+              standby,
+              point.point(),
+              point.time(),
+              fence,
+              lossless ? "Nothing is lost." : ClusterLoss.ACKNOWLEDGEMENT_NOTICE);
+    }
+  }
 
   void createPoint(ClientConfig config) throws IOException {
     try (BackupRuntime runtime = new BackupRuntime(store)) {
@@ -116,7 +150,7 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
   void verifyPoint(Manifest point) throws IOException {
     try (BackupRuntime runtime = new BackupRuntime(store)) {
       LongConsumer progress = createReadProgress(point);
-      ChainReader reader = new ChainReader(runtime.archive, point, groupId -> true);
+      ChainReader reader = ChainReader.readAllGroups(runtime.archive, point);
       runtime.runTask(
           () ->
               reader.readPieces(
@@ -125,7 +159,9 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
                     return Steps.completeNow();
                   }));
       RestoredCluster cluster =
-          runtime.runTask(() -> RestoredCluster.readCluster(runtime.archive, point));
+          runtime.runTask(
+              () ->
+                  new MetadataReader(runtime.archive).readCluster(point, /* isLossless= */ false));
       var report =
           new VerificationReport(
               new PointReport(point),
@@ -143,16 +179,20 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
 
   void restoreNode(Manifest point, int nodeId, Path dataDirectory) throws IOException {
     RestoredCluster cluster;
-    try (FileDisk disk = ClusterBackup.openEmptyDirectory(dataDirectory)) {
-      List<String> initialNames = disk.listDirectory("");
+    try (FileDisk disk = FileDisk.open(dataDirectory)) {
+      boolean wasEmpty = disk.listDirectory("").isEmpty();
       try {
-        cluster = writeDirectory(point, nodeId, disk);
-      } catch (IOException | RuntimeException failure) {
-        for (String name :
-            Sets.difference(Set.copyOf(disk.listDirectory("")), Set.copyOf(initialNames))) {
+        cluster =
+            writeDirectory(
+                nodeId,
+                disk,
+                createReadProgress(point),
+                (archive, target) -> NodeRestorer.restoreNode(archive, point, target));
+      } catch (ArchiveException damage) {
+        for (String name : wasEmpty ? disk.listDirectory("") : List.<String>of()) {
           disk.delete(name);
         }
-        throw failure;
+        throw damage;
       }
     }
 
@@ -177,7 +217,72 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
                     ClusterLoss.ACKNOWLEDGEMENT_NOTICE));
   }
 
-  private RestoredCluster writeDirectory(Manifest point, int nodeId, FileDisk disk)
+  void followArchive(String standbyName, int nodeId, Path dataDirectory) throws IOException {
+    RestoredCluster cluster;
+    try (FileDisk disk = FileDisk.open(dataDirectory)) {
+      LongConsumer progress =
+          createReadProgress(new Catalog(new Archive(store)).findPoint(Instant.MAX));
+      cluster =
+          writeDirectory(
+              nodeId,
+              disk,
+              progress,
+              (archive, target) ->
+                  new StandbyNode(
+                          archive,
+                          target,
+                          standbyName,
+                          new ProgressPrinter(/* printsPoints= */ true))
+                      .followArchive());
+    }
+
+    var report =
+        new PromotionReport(
+            standbyName, new PointReport(cluster.point()), cluster.isLossless(), null);
+    output.printReport(report, () -> report.formatText() + " Start node %d.".formatted(nodeId));
+  }
+
+  /**
+   * Without {@code isPrimaryStopped}, it needs {@code config}. Otherwise it uses one to fence the
+   * primary afterwards.
+   */
+  void promoteStandby(String standbyName, boolean isPrimaryStopped, @Nullable ClientConfig config)
+      throws IOException {
+    try (BackupRuntime runtime = new BackupRuntime(store)) {
+      Failover failover = new Failover(runtime.archive, standbyName, STALL_TIMEOUT);
+      Supplier<Archiver> createArchiver =
+          () ->
+              runtime.createArchiver(
+                  requireNonNull(config), new ProgressPrinter(/* printsPoints= */ false));
+      Promotion promotion =
+          runtime.runTask(
+              () ->
+                  isPrimaryStopped
+                      ? failover.promoteWithoutPrimary()
+                      : failover.promoteAsPlanned(createArchiver.get()));
+      Manifest point = new Archive(store).readManifest(promotion.point());
+      boolean isFenced = !isPrimaryStopped || point.isFinal();
+      if (!isFenced && config != null) {
+        try {
+          runtime.runTask(() -> createArchiver.get().fenceCluster(point.origin(), FENCE_TIMEOUT));
+          isFenced = true;
+        } catch (BackupException failure) {
+          printProgress("Cannot fence the primary: " + failure.getMessage());
+        }
+      }
+
+      var report =
+          new PromotionReport(
+              standbyName, new PointReport(point), promotion.isLossless(), isFenced);
+      output.printReport(report, report::formatText);
+    }
+  }
+
+  private RestoredCluster writeDirectory(
+      int nodeId,
+      FileDisk disk,
+      LongConsumer progress,
+      BiFunction<AsyncArchive, NodeRestorer.Target, CompletableFuture<RestoredCluster>> task)
       throws IOException {
     RocksDbLibrary.loadLibrary(disk.getRoot());
     try (RocksDbStoreFactory keyStores =
@@ -185,16 +290,16 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
                 disk.getRoot().resolve(DataDirectory.STATE_DIRECTORY),
                 RocksDbStoreFactory.DEFAULT_MEMORY_BYTES);
         BackupRuntime runtime = new BackupRuntime(store)) {
-      RestoredCluster cluster =
-          runtime.runTask(() -> RestoredCluster.readCluster(runtime.archive, point));
       var target =
           new NodeRestorer.Target(
-              nodeId, disk, keyStores, StorageConfig.DEFAULT, runtime.loop, runtime.workers);
-      runtime.runTask(
-          () ->
-              NodeRestorer.restoreNode(
-                  runtime.archive, cluster, target, createReadProgress(point)));
-      return cluster;
+              nodeId,
+              disk,
+              keyStores,
+              StorageConfig.DEFAULT,
+              runtime.loop,
+              runtime.workers,
+              progress);
+      return runtime.runTask(() -> task.apply(runtime.archive, target));
     }
   }
 
@@ -221,7 +326,7 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
   }
 
   /** Prints at most one line of each kind in each {@link #REPORT_INTERVAL}. */
-  private final class ProgressPrinter implements Archiver.Listener {
+  private final class ProgressPrinter implements Archiver.Listener, StandbyNode.Listener {
     private final boolean printsPoints;
     private final RateLimiter points = RateLimiter.create(1.0 / REPORT_INTERVAL.toSeconds());
     private final RateLimiter copies = RateLimiter.create(points.getRate());
@@ -246,6 +351,15 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
                     formatBytes(manifest.totals().sizeBytes()),
                     progress.missingEntryCount(),
                     manifest.groups().stream().filter(copy -> copy.scan() != null).count()));
+      }
+    }
+
+    @Override
+    public void onApplied(Manifest point) {
+      if (points.tryAcquire()) {
+        PointReport report = new PointReport(point);
+        output.printReport(
+            report, () -> "Applied the restore point %s.".formatted(report.formatText()));
       }
     }
 

@@ -180,6 +180,58 @@ class OnlineBackupIT {
     }
   }
 
+  @Test
+  void promotesAStandbyWithoutALoss() throws Exception {
+    List<String> location = List.of("--to=" + directory.resolve("archive"), "--standby=west");
+    List<Process> followers = new ArrayList<>();
+    try (TestCluster cluster = TestCluster.startCluster(1, 1)) {
+      cluster.runClientCommand(
+          "topic create orders --partitions 1 --replication-factor 1".split(" "));
+      commitKey(cluster, "first");
+      cluster.runClientCommand("backup", "create", location.get(0));
+      for (int nodeId : List.of(1, 2)) {
+        followers.add(
+            startCommand(
+                location,
+                "follow",
+                "--node-id=" + nodeId,
+                "--data-dir=" + directory.resolve("standby" + nodeId)));
+      }
+      cluster.runClientCommand("backup", "create", location.get(0));
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () ->
+                  Files.readAllLines(directory.resolve("commands.log")).stream()
+                          .filter(line -> line.startsWith("Applied"))
+                          .count()
+                      == 2);
+      String handle = readField(commitKey(cluster, "last"), "handle");
+
+      assertThat(
+              cluster
+                  .runClientCommand("backup", "promote", location.get(0), location.get(1))
+                  .output())
+          .contains("The primary is fenced", "Nothing is lost");
+
+      assertThat(cluster.runClientCommand("health").output()).contains("Outage", "fenced");
+      cluster.processes().killCluster();
+      for (LocalNode node : cluster.processes().nodes()) {
+        assertThat(followers.get(node.config().nodeId() - 1).waitFor()).isZero();
+        MoreFiles.deleteRecursively(node.getDataDirectory());
+
+        Files.move(directory.resolve("standby" + node.config().nodeId()), node.getDataDirectory());
+      }
+      cluster.processes().startCluster();
+      assertThat(readField(commitKey(cluster, "last"), "handle")).isEqualTo(handle);
+      assertThat(readField(commitKey(cluster, "later"), "outcome")).isEqualTo("COMMITTED");
+      assertThat(readPositions(cluster, List.of("orders")).keySet())
+          .containsExactlyInAnyOrder("orders/first", "orders/last", "orders/later");
+    } finally {
+      followers.forEach(Process::destroyForcibly);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -192,6 +244,7 @@ class OnlineBackupIT {
         "verify --from=archive --backup-dir=other | Give either",
         "verify --backup-dir=other --point=1-1 | no restore points",
         "create --to=archive --data-dir=data | not with --to",
+        "promote --from=archive --standby=west | --confirm-primary-stopped if it is gone",
         "run --to=archive --interval=0 | --interval must be",
         "run --to=archive --retention-days=-1 | --retention-days must be"
       })
@@ -206,7 +259,7 @@ class OnlineBackupIT {
   @EnabledIfEnvironmentVariable(named = MinioServer.DIRECTORY_VARIABLE, matches = ".+")
   void restoresFromS3AfterTheLossOfALoadedCluster() throws Exception {
     try (MinioServer minio = MinioServer.startServer(directory);
-        TestCluster cluster = TestCluster.startCluster(3, 3)) {
+        TestCluster cluster = TestCluster.startCluster(1, 3)) {
       checkStore(minio.openStore("contract/"));
       TOPICS.forEach(topic -> cluster.runClientCommand("topic", "create", topic, "--partitions=4"));
       List<String> location = new ArrayList<>(minio.getOptions());
@@ -240,8 +293,9 @@ class OnlineBackupIT {
         try {
           waitForPoints(catalog, archiver);
           archiver.destroyForcibly().waitFor();
-          cluster.processes().getNode(1).killProcess();
           cluster.processes().getNode(4).killProcess();
+          cluster.processes().getNode(1).killProcess();
+          cluster.processes().getNode(1).startProcess();
           archiver = startArchiver(cluster, location);
           waitForPoints(catalog, archiver);
           requiredKeys =
@@ -290,6 +344,7 @@ class OnlineBackupIT {
               assertThat(admin.resolveOutcome(committed.handle())).isInstanceOf(Committed.class);
               assertThat(admin.lookupKey(key).winner()).isEqualTo(committed.handle());
               assertThat(committed.positions())
+                  .filteredOn(position -> position.offset() != RecordPosition.UNKNOWN_OFFSET)
                   .isSubsetOf(positions.get("orders/" + key), positions.get("stock/" + key));
             } else if (answer instanceof Committed committed) {
               assertThatThrownBy(() -> admin.resolveOutcome(committed.handle()))

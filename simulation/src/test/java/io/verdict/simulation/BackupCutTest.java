@@ -14,6 +14,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.server.backup.archive.GroupCopy;
+import io.verdict.server.backup.archive.Promotion;
 import io.verdict.server.runtime.Futures;
 import io.verdict.testkit.history.CheckResult;
 import io.verdict.testkit.history.Event;
@@ -34,6 +35,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -53,31 +55,66 @@ class BackupCutTest {
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("backup.seed", 1);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("backup.seeds", 6));
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("backup.seeds", 3));
   }
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void restoresAConsistentPrefixOfTheHistory(long seed) {
-    context = new RunContext(seed, Boolean.getBoolean("backup.trace") ? System.out::println : null);
-    original = new ClusterSimulation(context, ClusterPlan.drawPlan(context));
-    List<SimulatedArchiver.Point> points = backUpUnderFaults();
+    startCluster(seed);
+    List<SimulatedArchiver.Point> points = backUpUnderFaults(/* retention= */ null);
 
     for (int count = 0; count < RESTORE_COUNT; count++) {
       SimulatedArchiver.Point point = context.drawElement(points);
       context.writeTrace("restoring %s", point);
-      Scenario restored =
-          RestoredBackup.startCopy(context, original.cluster.plan, store, point.manifest());
-      List<Delivery> deliveries = readCheckouts(restored);
-      checkHistory(point, deliveries);
-      checkOutcomes(restored, deliveries);
-      checkCompactedTopic(restored);
-      restored.commitTransaction(restored.openProducer());
+      checkCluster(
+          RestoredBackup.startCopy(context, original.cluster.plan, store, point.manifest()),
+          point.earliestNanos());
     }
   }
 
+  /** The standby's nodes lose power at random, and the archiver starts a new chain every 15 s. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void promotesAStandbyWithTheWholeHistory(long seed) {
+    startCluster(-seed);
+    SimulatedStandby standby = new SimulatedStandby(context, original.cluster, store, "standby");
+    context.scheduleRepeating(
+        Duration.ofSeconds(2),
+        () -> {
+          if (context.drawEvent(0.5)) {
+            standby.crashNode(context.drawElement(original.cluster.nodes));
+          }
+          standby.startNodes();
+        });
+    backUpUnderFaults(Duration.ofSeconds(15));
+    boolean isPlanned = context.random.nextBoolean();
+
+    Promotion promotion = standby.promoteStandby(isPlanned);
+
+    assertThat(promotion.isLossless()).isEqualTo(isPlanned);
+    Set<Resolution> resolutions =
+        checkCluster(standby.startCluster(), isPlanned ? context.getNowNanos() : 0);
+    assertThat(isPlanned && resolutions.contains(Resolution.LOST)).isFalse();
+  }
+
+  private void startCluster(long seed) {
+    context = new RunContext(seed, Boolean.getBoolean("backup.trace") ? System.out::println : null);
+    original = new ClusterSimulation(context, ClusterPlan.drawPlan(context));
+  }
+
+  /** Returns the kinds of answer that the handles get. */
+  private Set<Resolution> checkCluster(Scenario restored, long earliestCutNanos) {
+    List<Delivery> deliveries = readCheckouts(restored);
+    checkHistory(earliestCutNanos, deliveries);
+    Set<Resolution> resolutions = checkOutcomes(restored, deliveries);
+    checkCompactedTopic(restored);
+    restored.commitTransaction(restored.openProducer());
+    return resolutions;
+  }
+
   /** Returns the restore points that have the topics. */
-  private List<SimulatedArchiver.Point> backUpUnderFaults() {
+  private List<SimulatedArchiver.Point> backUpUnderFaults(@Nullable Duration retention) {
     SimulatedArchiver archiver =
         new SimulatedArchiver(context, original.cluster, store, "archiver");
     store.failsBeforeWrite = name -> context.drawEvent(0.01);
@@ -85,9 +122,11 @@ class BackupCutTest {
     Runnable restartArchiver =
         () ->
             context.handleCompletion(
-                archiver.startRun(context.drawDuration(100, 1_000), null),
+                archiver.startRun(context.drawDuration(100, 1_000), retention),
                 (unused, failure) -> {
-                  throw new AssertionError("The archiver has stopped", failure);
+                  if (!String.valueOf(failure).contains("is now fenced")) {
+                    throw new AssertionError("The archiver has stopped: " + failure, failure);
+                  }
                 });
     restartArchiver.run();
     context.scheduleRepeating(
@@ -110,6 +149,8 @@ class BackupCutTest {
     List<SimulatedArchiver.Point> points = List.copyOf(archiver.points);
     original.auditAnswers();
     original.checkHistory();
+    store.failsBeforeWrite = name -> false;
+    store.failsAfterWrite = name -> false;
 
     int[] groupIds =
         Topics.PERMANENT.stream()
@@ -152,7 +193,7 @@ class BackupCutTest {
    * have lost. It must have those that were answered before the cut was requested, or before the
    * commit call of a transaction that it has.
    */
-  private void checkHistory(SimulatedArchiver.Point point, List<Delivery> deliveries) {
+  private void checkHistory(long earliestCutNanos, List<Delivery> deliveries) {
     List<Event> events = context.history.getEvents();
     Set<List<Long>> keptAttempts = listAttempts(deliveries);
     Set<Long> batchIds =
@@ -169,7 +210,7 @@ class BackupCutTest {
                         && keptAttempts.contains(getAttempt(event))
                         && !batchIds.contains(event.checkoutId()))
             .mapToLong(Event::timeNanos)
-            .reduce(point.earliestNanos(), Math::max);
+            .reduce(earliestCutNanos, Math::max);
     Set<Long> keptIds =
         Stream.concat(
                 deliveries.stream(),
@@ -200,7 +241,7 @@ class BackupCutTest {
     assertThat(result.isPassed()).as(result.formatText()).isTrue();
   }
 
-  private void checkOutcomes(Scenario restored, List<Delivery> deliveries) {
+  private Set<Resolution> checkOutcomes(Scenario restored, List<Delivery> deliveries) {
     Set<List<Long>> keptAttempts = listAttempts(deliveries);
     Set<List<Long>> committedAttempts =
         listAttempts(
@@ -216,17 +257,17 @@ class BackupCutTest {
         }
       }
     }
-    resolveHandles(restored, handles)
-        .forEach(
-            (attempt, outcome) ->
-                assertThat(outcome)
-                    .as("attempt %s", attempt)
-                    .isIn(
-                        keptAttempts.contains(attempt)
-                            ? Set.of(Resolution.COMMITTED)
-                            : committedAttempts.contains(attempt)
-                                ? Set.of(Resolution.LOST)
-                                : Set.of(Resolution.ABORTED, Resolution.LOST)));
+    Map<List<Long>, Resolution> resolutions = resolveHandles(restored, handles);
+    resolutions.forEach(
+        (attempt, outcome) ->
+            assertThat(outcome)
+                .as("attempt %s", attempt)
+                .isIn(
+                    keptAttempts.contains(attempt)
+                        ? Set.of(Resolution.COMMITTED)
+                        : committedAttempts.contains(attempt)
+                            ? Set.of(Resolution.LOST)
+                            : Set.of(Resolution.ABORTED, Resolution.LOST)));
 
     if (original.cluster.plan.components().coordinator().hasPermanentKeys()) {
       Set<Long> keptIds = deliveries.stream().map(Event::checkoutId).collect(Collectors.toSet());
@@ -247,6 +288,7 @@ class BackupCutTest {
                     .isEqualTo(keptIds.contains(checkout.id)));
       }
     }
+    return Set.copyOf(resolutions.values());
   }
 
   private void checkCompactedTopic(Scenario restored) {

@@ -243,6 +243,22 @@ class BackupRaceTest extends BackupFixture {
   }
 
   @Test
+  void standbyOmitsTheMarkerOfALaterCommit() {
+    SimulatedStandby standby = new SimulatedStandby(scenario.context, cluster, store, "standby");
+    standby.startNodes();
+    createPointAround(
+        () -> {
+          commitKey(TOPIC, "lost");
+          scenario.runFor(Duration.ofMillis(500));
+        });
+    scenario.runFor(Duration.ofSeconds(3));
+
+    standby.promoteStandby(/* isPlanned= */ false);
+
+    assertThat(readRecords(standby.startCluster(), TOPIC).values()).containsExactly("kept");
+  }
+
+  @Test
   void keepsAValueThatALaterCommitHasCompacted() {
     scenario.performOperation(Topics.createOperation(Topics.COMPACTED, 1));
     clients.waitFor(

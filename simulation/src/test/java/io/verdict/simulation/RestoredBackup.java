@@ -5,8 +5,8 @@ import io.verdict.server.backup.archive.ChainReader;
 import io.verdict.server.backup.archive.Manifest;
 import io.verdict.server.backup.archive.ObjectStore;
 import io.verdict.server.backup.call.Steps;
+import io.verdict.server.backup.restore.MetadataReader;
 import io.verdict.server.backup.restore.NodeRestorer;
-import io.verdict.server.backup.restore.RestoredCluster;
 import io.verdict.testkit.simulator.SimulatedDisk;
 import io.verdict.testkit.simulator.SimulatedKeyValueStores;
 import io.verdict.testkit.simulator.SimulatedProcess;
@@ -26,10 +26,15 @@ final class RestoredBackup {
    */
   static Scenario startCopy(
       RunContext original, ClusterPlan plan, ObjectStore store, Manifest point) {
+    Scenario scenario = createStoppedScenario(original, plan);
+    replaceCluster(scenario, store, point);
+    return scenario;
+  }
+
+  static Scenario createStoppedScenario(RunContext original, ClusterPlan plan) {
     Scenario scenario = new Scenario(plan);
     scenario.cluster.nodes.forEach(SimulatedNode::killProcess);
     scenario.runFor(Duration.ofNanos(original.getNowNanos()).plusSeconds(1));
-    replaceCluster(scenario, store, point);
     return scenario;
   }
 
@@ -39,11 +44,17 @@ final class RestoredBackup {
     List<Integer> brokerIds =
         runProcess(
                 scenario,
-                process -> RestoredCluster.readCluster(createArchive(process, store), point))
+                process ->
+                    new MetadataReader(createArchive(process, store))
+                        .readCluster(point, /* isLossless= */ false))
             .listBrokerIds();
     scenario.cluster.nodes.stream()
         .filter(node -> node.isController() || brokerIds.contains(node.getNodeId()))
         .forEach(node -> restoreNode(scenario, store, point, node));
+    startNodes(scenario);
+  }
+
+  static void startNodes(Scenario scenario) {
     scenario.simulation.monitor.resetHistory();
     scenario.cluster.startNodes();
     scenario.runFor(Duration.ofSeconds(3));
@@ -68,10 +79,9 @@ final class RestoredBackup {
                   stores,
                   scenario.cluster.plan.components().storage(),
                   process.getLoops().get(0),
-                  process);
-          return RestoredCluster.readCluster(archive, point)
-              .thenCompose(
-                  cluster -> NodeRestorer.restoreNode(archive, cluster, target, readBytes -> {}));
+                  process,
+                  readBytes -> {});
+          return NodeRestorer.restoreNode(archive, point, target);
         });
     node.restoreBackup(new SimulatedNode.Backup(disk, Map.of(0L, stores)));
   }
@@ -81,11 +91,11 @@ final class RestoredBackup {
     runProcess(
         scenario,
         process ->
-            new ChainReader(createArchive(process, store), point, groupId -> true)
+            ChainReader.readAllGroups(createArchive(process, store), point)
                 .readPieces(piece -> Steps.completeNow()));
   }
 
-  private static AsyncArchive createArchive(SimulatedProcess process, ObjectStore store) {
+  static AsyncArchive createArchive(SimulatedProcess process, ObjectStore store) {
     return new AsyncArchive(process.getLoops().get(0), process, store);
   }
 

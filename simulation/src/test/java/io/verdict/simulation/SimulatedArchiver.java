@@ -4,8 +4,10 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.backup.archive.AsyncArchive;
 import io.verdict.server.backup.archive.Manifest;
 import io.verdict.server.backup.archive.ObjectStore;
+import io.verdict.server.backup.archive.Promotion;
 import io.verdict.server.backup.call.Steps;
 import io.verdict.server.backup.copy.Archiver;
+import io.verdict.server.backup.copy.Failover;
 import io.verdict.server.backup.copy.SourceCluster;
 import io.verdict.testkit.simulator.SimulatedProcess;
 import java.time.Duration;
@@ -43,6 +45,18 @@ final class SimulatedArchiver implements Archiver.Listener {
 
   CompletableFuture<Manifest> startCreation() {
     return startProcess(archiver -> archiver.createPoint(Duration.ofSeconds(20)));
+  }
+
+  CompletableFuture<Promotion> startPromotion(String standbyName, boolean isPlanned) {
+    return startProcess(
+        archiver -> {
+          Failover failover =
+              new Failover(
+                  RestoredBackup.createArchive(process, store),
+                  standbyName,
+                  Duration.ofSeconds(20));
+          return isPlanned ? failover.promoteAsPlanned(archiver) : failover.promoteWithoutPrimary();
+        });
   }
 
   Manifest createPoint() {

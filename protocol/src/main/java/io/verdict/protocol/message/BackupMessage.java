@@ -5,6 +5,7 @@ import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.log.LogEntry;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The cuts and the reads of an online backup, from wire version 4. See docs/backup.md. */
@@ -26,12 +27,15 @@ public sealed interface BackupMessage extends Message {
    * A transaction-consistent set of log indexes, with one element per group, by ascending id.
    *
    * @param historyId changes with each restore, recovery and declared loss
+   * @param isFinal whether the cluster is fenced, and the cut has all of its decisions and writes
    * @param wallClockMillis the controller's time before the shards were held
    */
   @Tag(3)
   record Cut(
       long requestId,
+      long generationId,
       long historyId,
+      boolean isFinal,
       long wallClockMillis,
       List<Integer> controllerIds,
       List<GroupCut> groups)
@@ -69,7 +73,7 @@ public sealed interface BackupMessage extends Message {
    * @param lossId the id of the shard's last loss, or 0
    */
   @Tag(7)
-  record ShardReleased(long requestId, long baseIndex, long index, long lossId)
+  record ShardReleased(long requestId, long baseIndex, long index, long lossId, boolean isSealed)
       implements Response, NodeOnly {}
 
   /**
@@ -77,10 +81,14 @@ public sealed interface BackupMessage extends Message {
    *
    * @param awaitsDeferredCommits whether the indexes must include the copies of all deferred
    *     transactions that have committed
+   * @param awaitsFence whether they must include the last write of a fenced cluster
    */
   @Tag(8)
   record GetLogEnds(
-      long requestId, Map<Integer, Integer> minEpochsByGroupId, boolean awaitsDeferredCommits)
+      long requestId,
+      Map<Integer, Integer> minEpochsByGroupId,
+      boolean awaitsDeferredCommits,
+      boolean awaitsFence)
       implements BackupMessage, NodeOnly {}
 
   /** Answers {@link GetLogEnds}, without the partitions that the node cannot answer for. */
@@ -122,7 +130,7 @@ public sealed interface BackupMessage extends Message {
   /**
    * Asks a group's leader for a part of the snapshot at which a copy of its log starts.
    *
-   * @param index that of the earlier parts; it is ignored if {@code offset} is 0
+   * @param index that of the earlier parts or, if {@code offset} is 0, the preferred maximum
    */
   @Tag(12)
   record ReadHead(long requestId, int groupId, long index, int offset) implements BackupMessage {}
@@ -167,4 +175,15 @@ public sealed interface BackupMessage extends Message {
   @Tag(16)
   record ReportPoint(long requestId, long wallClockMillis, long maxAgeMillis)
       implements BackupMessage {}
+
+  /**
+   * Asks the metadata leader to fence its cluster, if that has these ids. It is refused until the
+   * fence is committed.
+   */
+  @Tag(17)
+  record FenceCluster(long requestId, UUID clusterId, long generationId) implements BackupMessage {}
+
+  /** Answers {@link FenceCluster}. */
+  @Tag(18)
+  record ClusterFenced(long requestId) implements Response {}
 }

@@ -40,7 +40,8 @@ public sealed interface HealthMessage extends Message {
       @Nullable List<OpenTransaction> blockers,
       CallReport calls,
       @TaggedField(0) @Nullable CertificateStatus certificate,
-      @TaggedField(1) @Nullable BackupAge backupAge)
+      @TaggedField(1) @Nullable BackupAge backupAge,
+      @TaggedField(2) boolean isFenced)
       implements HealthMessage {}
 
   /**

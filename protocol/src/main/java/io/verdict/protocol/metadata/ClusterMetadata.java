@@ -55,6 +55,9 @@ public interface ClusterMetadata {
   /** Returns whether a requested rebalance is still moving replicas. */
   boolean isRebalancing();
 
+  /** See {@link MetadataDelta.SetFenced}. */
+  boolean isFenced();
+
   /** Returns the next partition group id. A lower id without a partition was deleted. */
   int getNextGroupId();
 

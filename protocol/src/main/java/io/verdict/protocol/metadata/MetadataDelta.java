@@ -114,6 +114,18 @@ public record MetadataDelta(List<Change> changes) {
   @Tag(18)
   public record ReserveGroupIds(int endGroupId) implements Change {}
 
+  /**
+   * Stops all writes, decisions and administration, because a standby replaces this cluster. Only a
+   * restore clears it.
+   */
+  @Tag(40)
+  public record SetFenced(boolean isFenced) implements Change {
+    @Override
+    public int getMinVersion() {
+      return Versions.V4;
+    }
+  }
+
   /** A change to {@link AccessMetadata}. It is never sent to clients. */
   public sealed interface AccessChange extends Change {}
 

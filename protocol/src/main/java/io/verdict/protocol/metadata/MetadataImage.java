@@ -51,6 +51,7 @@ public final class MetadataImage implements ClusterMetadata {
   private int reservedEndGroupId;
   private List<Integer> unlocatedGroupBounds = List.of();
   private boolean rebalancing;
+  private boolean isFenced;
   private List<Impairment> impairments = List.of();
   private int clusterVersion = Versions.V1;
   private Timing timing = Timing.DEFAULT;
@@ -87,6 +88,7 @@ public final class MetadataImage implements ClusterMetadata {
     brokers.clear();
     access.clear();
     additions.clear();
+    isFenced = false;
     reservedEndGroupId = 0;
     unlocatedGroupBounds = List.of();
     topicsByName.clear();
@@ -124,6 +126,9 @@ public final class MetadataImage implements ClusterMetadata {
       changes.add(new MetadataDelta.SetUnlocatedGroups(unlocatedGroupBounds));
     }
     changes.add(new SetRebalancing(rebalancing));
+    if (isFenced) {
+      changes.add(new MetadataDelta.SetFenced(true));
+    }
     if (!impairments.isEmpty()) {
       changes.add(new MetadataDelta.SetImpairments(impairments));
     }
@@ -167,6 +172,8 @@ public final class MetadataImage implements ClusterMetadata {
       unlocatedGroupBounds = set.bounds();
     } else if (change instanceof MetadataDelta.ReserveGroupIds reserve) {
       reservedEndGroupId = reserve.endGroupId();
+    } else if (change instanceof MetadataDelta.SetFenced set) {
+      isFenced = set.isFenced();
     } else if (change instanceof SetNextGroupId set) {
       nextGroupId = set.nextGroupId();
     } else {
@@ -344,6 +351,11 @@ public final class MetadataImage implements ClusterMetadata {
   @Override
   public List<Integer> getUnlocatedGroupBounds() {
     return unlocatedGroupBounds;
+  }
+
+  @Override
+  public boolean isFenced() {
+    return isFenced;
   }
 
   @Override

@@ -4,8 +4,10 @@ import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.server.raft.StateMachine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 
 /** The state of the metadata log while a restore reads it. */
 public final class BackupMetadata implements StateMachine {
@@ -15,8 +17,11 @@ public final class BackupMetadata implements StateMachine {
     return state.getImage();
   }
 
-  /** Returns the command that registers each broker with its restored directory. */
-  public byte[] createRegistrations(IntToLongFunction getDirectoryId) {
+  /**
+   * Returns the command that registers each broker with its restored directory, and lifts the
+   * original cluster's fence.
+   */
+  public byte[] createStartCommand(IntToLongFunction getDirectoryId) {
     List<MetadataDelta.Change> changes =
         getMetadata().getBrokers().stream()
             .<MetadataDelta.Change>map(
@@ -30,7 +35,8 @@ public final class BackupMetadata implements StateMachine {
                             broker.rack(),
                             broker.alive(),
                             broker.draining())))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    changes.add(new MetadataDelta.SetFenced(false));
     return MetadataRecord.CODEC.encode(
         new MetadataRecord.Entry(null, new MetadataDelta(changes)),
         getMetadata().getClusterVersion());

@@ -99,6 +99,13 @@ public final class Controller {
     this.restore = restore;
   }
 
+  /** Fences the cluster, if this node leads the metadata log for long enough. */
+  public void requestFence() {
+    if (leader != null) {
+      leader.requestFence();
+    }
+  }
+
   public Replica getReplica() {
     return replica;
   }

@@ -92,6 +92,7 @@ final class MetadataLeader {
   private boolean balanceScanDue;
   private boolean reassignmentScanDue;
   private boolean proposalScheduled;
+  private boolean isFenceRequested;
   private boolean closed;
 
   MetadataLeader(
@@ -151,6 +152,11 @@ final class MetadataLeader {
           "The request id " + request.requestId() + " is reserved");
     } else if (state.isRecovering()) {
       sendResponse(queued, ErrorCode.NO_QUORUM, INCOMPLETE_RECOVERY_ERROR);
+    } else if (state.getImage().isFenced()) {
+      sendResponse(
+          queued,
+          ErrorCode.INVALID_REQUEST,
+          "The cluster is fenced, because a standby has replaced it");
     } else if (queue.size() >= MAX_QUEUED_REQUESTS) {
       sendResponse(
           queued, ErrorCode.OVERLOADED, MAX_QUEUED_REQUESTS + " admin requests are queued");
@@ -176,6 +182,11 @@ final class MetadataLeader {
     PartitionMetadata partition = state.getImage().getPartition(groupId);
     TopicMetadata topic = partition == null ? null : state.getImage().getTopic(partition.topicId());
     return topic != null && !deletionBarrier.hasRound(topic.name());
+  }
+
+  void requestFence() {
+    isFenceRequested = true;
+    scheduleProposal();
   }
 
   void onPartitionReports(List<PartitionReport> reports) {
@@ -253,6 +264,9 @@ final class MetadataLeader {
       nextEntry = null;
       appendRequestEntry(entry.changes, entry.queued);
     }
+    if (isFenceRequested && !state.getImage().isFenced() && canAppend()) {
+      appendChanges(List.of(new MetadataDelta.SetFenced(true)));
+    }
     if (restore != null && canAppend()) {
       appendChanges(restore.planChanges(state.getImage(), replica, loop.getWallClockMillis()));
     }
@@ -284,7 +298,7 @@ final class MetadataLeader {
       deletionBarrier.retainRounds(listQueuedDeletions());
     }
     Iterator<QueuedRequest> iterator = queue.values().iterator();
-    while (canAppend() && iterator.hasNext()) {
+    while (canAppend() && !state.getImage().isFenced() && iterator.hasNext()) {
       QueuedRequest queued = iterator.next();
       if (loop.getMonotonicNanos() > queued.deadlineNanos
           || (!awaitsDeletionBarrier(queued.request.operation()) && performRequest(queued))) {

@@ -21,11 +21,9 @@ public final class BackupShard implements StateMachine {
   private final ShardStore store;
   private @Nullable ShardState state;
 
-  /** The restored log starts after {@code baseIndex}. */
   public BackupShard(
       int shard,
       int shardCount,
-      long baseIndex,
       EventLoop loop,
       Worker.Factory workers,
       KeyValueStore.Factory stores) {
@@ -40,7 +38,11 @@ public final class BackupShard implements StateMachine {
             stores,
             config,
             ShardMemory.divideHeap(new NodeMemory(MemoryConfig.DEFAULT), config, shardCount));
+  }
+
+  public void setLogBaseIndex(long baseIndex) {
     store.setLogBaseIndex(baseIndex);
+    store.submitBatchIfIdle();
   }
 
   /** Returns whether the next entries must wait for the key store. */

@@ -36,6 +36,7 @@ public final class Diagnosis {
   public Diagnosis(ClusterSurvey survey) {
     this.survey = survey;
     cluster = survey.cluster();
+    checkFence();
     checkControllers();
     checkForeignNodes();
     checkControllerLists();
@@ -59,6 +60,17 @@ public final class Diagnosis {
         .map(problem -> problem.kind().getStatus())
         .max(Comparator.naturalOrder())
         .orElse(Status.HEALTHY);
+  }
+
+  private void checkFence() {
+    if (survey.nodes().stream()
+        .anyMatch(node -> node.health() != null && node.health().isFenced())) {
+      problems.add(
+          new Problem(
+              Kind.FENCED,
+              null,
+              "The cluster is fenced for the promotion of a standby, and accepts no more writes. Move its clients to that standby."));
+    }
   }
 
   private void checkControllers() {

@@ -20,6 +20,7 @@ public record Problem(
 
   /** The kinds of problem, most urgent first. */
   public enum Kind {
+    FENCED(Status.OUTAGE),
     NO_QUORUM(Status.OUTAGE),
     NO_DISK_SPACE(Status.OUTAGE),
     PARTITIONS_OFFLINE(Status.OUTAGE),

@@ -61,6 +61,7 @@ public final class DataDirectory {
 
     // A previous run may have renamed the identity file without syncing the directory.
     disk.syncDirectory("");
+    RestoreInProgress.checkAbsence(disk);
     DirectoryIdentity storedIdentity = DirectoryIdentity.FILE.readRecord(disk);
     if (storedIdentity != null && storedIdentity.nodeId() != nodeId) {
       throw new IOException(

@@ -17,12 +17,15 @@ import java.util.TreeMap;
  * @param lastTerms the term of the last entry of each shard's log, by group id
  * @param minClusterVersion 0, or the version that the first entries after the restore need. Release
  *     0.3 cannot decode a marker that has one, and so does not start
+ * @param isLossless whether the backup has all that its fenced cluster answered, so that no shard
+ *     declares a loss
  */
 public record RestoreMarker(
     long directoryId,
     long backupWallClockMillis,
     Map<Integer, Long> lastTerms,
-    @TaggedField(0) int minClusterVersion) {
+    @TaggedField(0) int minClusterVersion,
+    @TaggedField(1) boolean isLossless) {
   public static final RecordFile<RestoreMarker> FILE =
       new RecordFile<>("restored", Codec.of(RestoreMarker.class));
 
@@ -42,6 +45,11 @@ public record RestoreMarker(
     long directoryId = DirectoryIdentity.FILE.readRequiredRecord(copy).directoryId();
     FILE.writeRecord(
         copy,
-        new RestoreMarker(directoryId, wallClockMillis, lastTerms, /* minClusterVersion= */ 0));
+        new RestoreMarker(
+            directoryId,
+            wallClockMillis,
+            lastTerms,
+            /* minClusterVersion= */ 0,
+            /* isLossless= */ false));
   }
 }

@@ -178,6 +178,7 @@ record HealthRequests(
                 latencies.stream().mapToLong(LatencyHistogram::getTotalNanos).sum(),
                 loops.getMetrics().stream().mapToLong(loop -> loop.unknownCalls().sum()).sum()),
             error == ErrorCode.NONE ? certificateSource.get() : null,
-            backups.getAge()));
+            backups.getAge(),
+            loops.context().cluster().getMetadata().isFenced()));
   }
 }

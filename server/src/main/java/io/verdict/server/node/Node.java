@@ -264,7 +264,7 @@ public final class Node {
   private LossPolicy createLossPolicy() {
     RestoreMarker marker = directory.getRestoreMarker();
     return new LossPolicy(
-        marker == null
+        marker == null || marker.isLossless()
             ? null
             : new RestorePoint(
                 marker.backupWallClockMillis(), marker.lastTerms(), restoreSettlements),
@@ -370,7 +370,11 @@ public final class Node {
     }
     new LogServer(context, raft, coordinator, broker);
     if (controller != null) {
-      new CutServer(context, cluster, Objects.requireNonNull(directory.getGeneration()).id());
+      new CutServer(
+          context,
+          cluster,
+          Objects.requireNonNull(directory.getGeneration()).id(),
+          controller::requestFence);
     }
 
     groupNode.startLoop(kafkaNode.startLoop(context, broker));

@@ -349,6 +349,9 @@ public final class PartitionLeader {
   }
 
   private ErrorCode getAppendError(WriteRequest request) {
+    if (context.cluster().getMetadata().isFenced()) {
+      return ErrorCode.NO_QUORUM;
+    }
     if (request.kind().isTransactional()) {
       PartitionTransaction transaction = state.findTransaction(request.transactionId());
       if (transaction != null && transaction.sizeBytes > Limits.MAX_TRANSACTION_BYTES) {

@@ -253,7 +253,8 @@ public final class MessageGuard {
             BackupMessage.ReadLogs.class,
             BackupMessage.ReadHead.class,
             BackupMessage.ReadKeys.class,
-            BackupMessage.ReportPoint.class)) {
+            BackupMessage.ReportPoint.class,
+            BackupMessage.FenceCluster.class)) {
       addRule(
           type,
           (principal, request) -> {

@@ -25,6 +25,7 @@ class MessageGuardTest {
             "AccessDescription",
             "AdminResponse",
             "Announcement",
+            "ClusterFenced",
             "Cut",
             "HeadPart",
             "KeyPage",

@@ -1,6 +1,7 @@
 package io.verdict.server.backup.archive;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import io.verdict.protocol.codec.Codec;
 import io.verdict.server.backup.archive.Manifest.DataObject;
 import io.verdict.server.identity.RecordFile;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,8 @@ public record Archive(ObjectStore store) {
       new RecordFile<>("manifest", Codec.of(Manifest.class));
   private static final RecordFile<Contents> DATA_FORMAT =
       new RecordFile<>("data", Codec.of(Contents.class));
+  private static final RecordFile<Promotion> PROMOTION_FORMAT =
+      new RecordFile<>("promotion", Codec.of(Promotion.class));
   private static final String CHAINS = "chains";
   private static final String EXPIRED = "expired";
   private static final String MANIFEST_SUFFIX = ".manifest";
@@ -58,7 +62,18 @@ public record Archive(ObjectStore store) {
   }
 
   public Manifest readManifest(PointId id) throws IOException {
-    Manifest manifest = readObject(id, getManifestPath(id), MANIFEST_FORMAT);
+    return checkId(id, readObject(id, getManifestPath(id), MANIFEST_FORMAT));
+  }
+
+  /** Returns null if the chain ends before {@code id}. */
+  public @Nullable Manifest findManifest(PointId id) throws IOException {
+    byte[] contents = store.getObject(getManifestPath(id));
+    return contents == null
+        ? null
+        : checkId(id, decodeObject(getManifestPath(id), contents, MANIFEST_FORMAT));
+  }
+
+  private static Manifest checkId(PointId id, Manifest manifest) throws IOException {
     if (!manifest.id().equals(id)) {
       throw new ArchiveException(
           "The backup is damaged: %s is the manifest %s"
@@ -103,6 +118,37 @@ public record Archive(ObjectStore store) {
     return contents.pieces();
   }
 
+  public Optional<Promotion> findPromotion() throws IOException {
+    byte[] contents = store.getObject(PROMOTION_FORMAT.path());
+    return contents == null
+        ? Optional.empty()
+        : Optional.of(decodeObject(PROMOTION_FORMAT.path(), contents, PROMOTION_FORMAT));
+  }
+
+  /** Returns the first promotion that was written. */
+  Promotion writePromotion(Promotion promotion) throws IOException {
+    store.putIfAbsent(PROMOTION_FORMAT.path(), PROMOTION_FORMAT.encodeRecord(promotion));
+    return findPromotion().orElseThrow();
+  }
+
+  public void registerStandbyNode(String standbyName, int nodeId) throws IOException {
+    store.putIfAbsent(getStandbyDirectory(standbyName) + "/" + formatNumber(nodeId), new byte[0]);
+  }
+
+  /** Returns the nodes that have ever followed for {@code standbyName}. */
+  public List<Integer> listStandbyNodes(String standbyName) throws IOException {
+    return listNumbers(getStandbyDirectory(standbyName));
+  }
+
+  private static String getStandbyDirectory(String standbyName) {
+    if (!standbyName.matches("[a-z0-9][a-z0-9-]{0,62}")) {
+      throw new IllegalArgumentException(
+          "The name of a standby has 1 to 63 lowercase letters, digits and hyphens, unlike '%s'"
+              .formatted(standbyName));
+    }
+    return "standbys/" + standbyName;
+  }
+
   public void expireChain(int chain) throws IOException {
     store.putIfAbsent(EXPIRED + "/" + formatNumber(chain), new byte[0]);
   }
@@ -124,6 +170,11 @@ public record Archive(ObjectStore store) {
               : "The backup is incomplete: %s is missing".formatted(path));
     }
 
+    return decodeObject(path, contents, format);
+  }
+
+  private static <T> T decodeObject(String path, byte[] contents, RecordFile<T> format)
+      throws IOException {
     T value = format.withPath(path).decodeRecord(ByteBuffer.wrap(contents));
     if (value == null) {
       throw new ArchiveException(
@@ -134,7 +185,7 @@ public record Archive(ObjectStore store) {
 
   private List<Integer> listNumbers(String directory) throws IOException {
     return store.listDirectory(directory).stream()
-        .filter(name -> name.matches("\\d{6,9}"))
+        .filter(name -> name.matches("\\d{6,10}") && Ints.tryParse(name) != null)
         .map(Integer::valueOf)
         .sorted()
         .toList();

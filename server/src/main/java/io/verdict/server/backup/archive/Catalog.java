@@ -60,6 +60,23 @@ public record Catalog(Archive archive) {
     return manifest;
   }
 
+  /** Returns the restore point before {@code point} in its chain. */
+  public Optional<Manifest> findPreviousPoint(Manifest point) throws IOException {
+    long pointCount = point.totals().pointCount();
+    return pointCount == 1 ? Optional.empty() : Optional.of(findNthPoint(point, pointCount - 1));
+  }
+
+  /** Returns the last restore point in the chain of {@code point}, without a listing. */
+  public Manifest findLastPoint(Manifest point) throws IOException {
+    Manifest lastPoint = point;
+    for (Manifest next = point;
+        next != null;
+        next = archive.findManifest(next.id().withNumber(next.id().number() + 1))) {
+      lastPoint = next.isRestorable() ? next : lastPoint;
+    }
+    return lastPoint;
+  }
+
   public static Instant getTime(Manifest manifest) {
     return Instant.ofEpochMilli(manifest.totals().pointMillis());
   }
@@ -81,12 +98,16 @@ public record Catalog(Archive archive) {
   /**
    * {@code condition} holds for {@code last}, and for every manifest after one for which it holds.
    */
-  private Manifest findFirstManifest(Manifest last, Predicate<Manifest> condition)
-      throws IOException {
+  Manifest findFirstManifest(Manifest last, Predicate<Manifest> condition) throws IOException {
     Manifest first = last;
+    // A standby searches near the end, so the steps start small.
     for (long lowNumber = 1; lowNumber < first.id().number(); ) {
-      Manifest middle =
-          archive.readManifest(last.id().withNumber((lowNumber + first.id().number()) / 2));
+      long firstNumber = first.id().number();
+      long number =
+          Math.max(
+              (lowNumber + firstNumber) / 2,
+              firstNumber - 1 - 4 * (last.id().number() - firstNumber));
+      Manifest middle = archive.readManifest(last.id().withNumber(number));
       if (condition.test(middle)) {
         first = middle;
       } else {

@@ -1,8 +1,10 @@
 package io.verdict.server.backup.archive;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.log.LogEntry;
 import io.verdict.server.backup.archive.Manifest.DataObject;
 import io.verdict.server.backup.call.Steps;
 import java.util.ArrayDeque;
@@ -17,7 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the pieces of a restore point, and checks that they are complete. It is confined to its
@@ -30,16 +33,33 @@ public final class ChainReader {
   private final Manifest point;
   private final Map<Integer, GroupCopy> copiesByGroupId = new TreeMap<>();
   private final Map<Integer, Long> endIndexesByGroupId = new HashMap<>();
-  private final Set<Integer> scannedGroupIds = new HashSet<>();
+  private final Set<Integer> unscannedGroupIds = new HashSet<>();
   private long readBytes;
 
-  /** Reads the groups of {@code point} that match {@code groupFilter}. */
-  public ChainReader(AsyncArchive archive, Manifest point, Predicate<Integer> groupFilter) {
+  /**
+   * Reads, for each group in {@code knownIndexes}, what follows its index. With -1, or another
+   * index below the group's snapshot, that is all.
+   */
+  public ChainReader(AsyncArchive archive, Manifest point, Map<Integer, Long> knownIndexes) {
     this.archive = archive;
     this.point = point;
-    point.groups().stream()
-        .filter(copy -> groupFilter.test(copy.groupId()))
-        .forEach(copy -> copiesByGroupId.put(copy.groupId(), copy));
+    for (GroupCopy copy : point.groups()) {
+      Long knownIndex = knownIndexes.get(copy.groupId());
+      if (knownIndex != null && knownIndex < copy.endIndex()) {
+        copiesByGroupId.put(copy.groupId(), copy);
+        endIndexesByGroupId.put(copy.groupId(), knownIndex);
+        if (GroupIds.isShard(copy.groupId()) && knownIndex < copy.headIndex()) {
+          unscannedGroupIds.add(copy.groupId());
+        }
+      }
+    }
+  }
+
+  public static ChainReader readAllGroups(AsyncArchive archive, Manifest point) {
+    return new ChainReader(
+        archive,
+        point,
+        point.groups().stream().collect(Collectors.toMap(GroupCopy::groupId, copy -> -1L)));
   }
 
   public long getReadBytes() {
@@ -51,22 +71,58 @@ public final class ChainReader {
    * head and entries in order.
    */
   public CompletableFuture<Void> readPieces(Function<Piece, CompletableFuture<?>> consumer) {
-    boolean hasShard = copiesByGroupId.keySet().stream().anyMatch(GroupIds::isShard);
-    return (hasShard ? readObjects(/* hasKeys= */ true, consumer) : Steps.completeNow())
-        .thenCompose(unused -> readObjects(/* hasKeys= */ false, consumer))
-        .thenRun(() -> copiesByGroupId.values().forEach(this::checkEnd));
+    if (copiesByGroupId.isEmpty()) {
+      return Steps.completeNow();
+    }
+
+    return archive
+        .submitCall(
+            blocking ->
+                new Catalog(blocking)
+                    .findFirstManifest(
+                        point,
+                        manifest -> manifest.groups().stream().anyMatch(this::hasNeededPieces)))
+        .thenCompose(
+            first ->
+                readObjects(
+                        new ObjectQueue(first, /* hasKeys= */ true),
+                        () -> !unscannedGroupIds.isEmpty(),
+                        consumer)
+                    .thenCompose(
+                        unused ->
+                            readObjects(
+                                new ObjectQueue(first, /* hasKeys= */ false),
+                                () -> true,
+                                consumer)))
+        .thenRun(
+            () ->
+                copiesByGroupId
+                    .values()
+                    .forEach(
+                        copy ->
+                            checkContinuity(
+                                getEndIndex(copy.groupId()) == copy.endIndex(), copy.groupId())));
+  }
+
+  /**
+   * Returns whether the manifest of {@code copy}, or an earlier one, has pieces that are not read
+   * yet.
+   */
+  private boolean hasNeededPieces(GroupCopy copy) {
+    GroupCopy target = copiesByGroupId.get(copy.groupId());
+    return target != null
+        && copy.headIndex() == target.headIndex()
+        && copy.endIndex() > getEndIndex(copy.groupId());
+  }
+
+  private long getEndIndex(int groupId) {
+    return requireNonNull(endIndexesByGroupId.get(groupId));
   }
 
   private CompletableFuture<Void> readObjects(
-      boolean hasKeys, Function<Piece, CompletableFuture<?>> consumer) {
-    ObjectQueue queue = new ObjectQueue(hasKeys);
-    // The last chunk of a key store usually comes long before the last manifest.
-    BooleanSupplier needsObjects =
-        () ->
-            !hasKeys
-                || !copiesByGroupId.keySet().stream()
-                    .filter(GroupIds::isShard)
-                    .allMatch(scannedGroupIds::contains);
+      ObjectQueue queue,
+      BooleanSupplier needsObjects,
+      Function<Piece, CompletableFuture<?>> consumer) {
     return Steps.repeatWhile(
         () -> queue.hasNext() && needsObjects.getAsBoolean(),
         () ->
@@ -77,36 +133,49 @@ public final class ChainReader {
                         Steps.runForEach(
                             pieces,
                             1,
-                            piece ->
-                                admitPiece(piece) ? consumer.apply(piece) : Steps.completeNow())));
+                            piece -> {
+                              Piece neededPart = admitPiece(piece);
+                              return neededPart == null
+                                  ? Steps.completeNow()
+                                  : consumer.apply(neededPart);
+                            })));
   }
 
-  /** Returns false for a piece of another group, or of an obsolete copy. */
-  private boolean admitPiece(Piece piece) {
-    GroupCopy copy = copiesByGroupId.get(piece.groupId());
+  /**
+   * Returns the unknown part of {@code piece}, or null if it is known, is of another group, or is
+   * of an obsolete copy.
+   */
+  private @Nullable Piece admitPiece(Piece piece) {
+    int groupId = piece.groupId();
+    GroupCopy copy = copiesByGroupId.get(groupId);
     if (copy == null || copy.headIndex() != piece.headIndex()) {
-      return false;
+      return null;
     }
 
-    Long endIndex = endIndexesByGroupId.get(piece.groupId());
-    if (piece instanceof Piece.Keys keys && keys.nextCursor() == null) {
-      scannedGroupIds.add(piece.groupId());
-    } else if (piece instanceof Piece.Head) {
-      checkContinuity(
-          endIndex == null
-              && (!GroupIds.isShard(piece.groupId()) || scannedGroupIds.contains(piece.groupId())),
-          piece.groupId());
-      endIndexesByGroupId.put(piece.groupId(), piece.headIndex());
+    long endIndex = getEndIndex(groupId);
+    if (piece instanceof Piece.Keys keys) {
+      return (keys.nextCursor() == null
+              ? unscannedGroupIds.remove(groupId)
+              : unscannedGroupIds.contains(groupId))
+          ? piece
+          : null;
     } else if (piece instanceof Piece.Entries range) {
-      checkContinuity(endIndex != null && endIndex + 1 == range.firstIndex(), piece.groupId());
-      endIndexesByGroupId.put(piece.groupId(), range.firstIndex() + range.entries().size() - 1);
+      List<LogEntry> entries = range.entries();
+      long knownCount = endIndex + 1 - range.firstIndex();
+      checkContinuity(knownCount >= 0, groupId);
+      endIndexesByGroupId.put(groupId, Math.max(endIndex, range.firstIndex() + entries.size() - 1));
+      return knownCount >= entries.size()
+          ? null
+          : new Piece.Entries(
+              groupId,
+              range.headIndex(),
+              endIndex + 1,
+              entries.subList((int) knownCount, entries.size()));
     }
-    return true;
-  }
 
-  private void checkEnd(GroupCopy copy) {
-    checkContinuity(
-        endIndexesByGroupId.getOrDefault(copy.groupId(), -1L) == copy.endIndex(), copy.groupId());
+    checkContinuity(!unscannedGroupIds.contains(groupId), groupId);
+    endIndexesByGroupId.put(groupId, Math.max(endIndex, piece.headIndex()));
+    return endIndex < piece.headIndex() ? piece : null;
   }
 
   private void checkContinuity(boolean isContinuous, int groupId) {
@@ -127,9 +196,10 @@ public final class ChainReader {
     private final Queue<CompletableFuture<Manifest>> manifestReads = new ArrayDeque<>();
     private final Queue<AsyncArchive.Call<List<Piece>>> unreadObjects = new ArrayDeque<>();
     private final Queue<CompletableFuture<List<Piece>>> objectReads = new ArrayDeque<>();
-    private long nextNumber = 1;
+    private long nextNumber;
 
-    ObjectQueue(boolean hasKeys) {
+    ObjectQueue(Manifest first, boolean hasKeys) {
+      nextNumber = first.id().number();
       this.hasKeys = hasKeys;
     }
 
@@ -160,7 +230,10 @@ public final class ChainReader {
     private CompletableFuture<Void> readNextManifest() {
       while (nextNumber <= point.id().number() && manifestReads.size() < PREFETCHED_OBJECT_COUNT) {
         PointId id = point.id().withNumber(nextNumber++);
-        manifestReads.add(archive.submitCall(blocking -> blocking.readManifest(id)));
+        manifestReads.add(
+            id.equals(point.id())
+                ? completedFuture(point)
+                : archive.submitCall(blocking -> blocking.readManifest(id)));
       }
       return manifestReads.remove().thenAccept(this::addObjects);
     }
@@ -168,9 +241,14 @@ public final class ChainReader {
     private void addObjects(Manifest manifest) {
       checkContinuity(manifest.origin().equals(point.origin()), GroupIds.METADATA);
       PointId id = manifest.id();
+      Set<Integer> neededGroupIds =
+          manifest.groups().stream()
+              .filter(ChainReader.this::hasNeededPieces)
+              .map(GroupCopy::groupId)
+              .collect(Collectors.toSet());
       for (DataObject object : manifest.objects()) {
         if (object.hasKeys() == hasKeys
-            && object.groupIds().stream().anyMatch(copiesByGroupId::containsKey)) {
+            && object.groupIds().stream().anyMatch(neededGroupIds::contains)) {
           readBytes += object.sizeBytes();
           unreadObjects.add(blocking -> blocking.readPieces(id, object));
         }

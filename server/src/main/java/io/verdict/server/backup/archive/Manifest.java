@@ -5,8 +5,6 @@ import java.util.List;
 /**
  * The state of a chain after one round of copying. It is written after its objects.
  *
- * @param isRestorable whether the chain holds all of this round's cut, which makes it a restore
- *     point
  * @param totals those of this manifest and all earlier ones
  * @param groups those of the cut, by ascending id
  * @param objects the new objects. One group's pieces are in their order
@@ -14,11 +12,34 @@ import java.util.List;
 public record Manifest(
     PointId id,
     Origin origin,
-    boolean isRestorable,
+    Kind kind,
     Totals totals,
     List<Integer> controllerIds,
     List<GroupCopy> groups,
     List<DataObject> objects) {
+  /** The ordinal is stored. */
+  public enum Kind {
+    /** The chain lacks a part of this round's cut. */
+    INCOMPLETE,
+    POINT,
+    /** A restore point that has all decisions and writes of a fenced cluster. */
+    FINAL_POINT,
+    /** A promotion has ended the chain. The manifest has no groups. */
+    CLOSED
+  }
+
+  public boolean isRestorable() {
+    return kind == Kind.POINT || isFinal();
+  }
+
+  public boolean isFinal() {
+    return kind == Kind.FINAL_POINT;
+  }
+
+  public boolean isClosed() {
+    return kind == Kind.CLOSED;
+  }
+
   /**
    * Summarizes the manifests of a chain.
    *

@@ -8,4 +8,4 @@ import java.util.UUID;
  * @param historyId that of its cuts. A restore or a recovery changes log entries, so it needs
  *     another archive
  */
-public record Origin(UUID clusterId, int shardCount, long historyId) {}
+public record Origin(UUID clusterId, int shardCount, long generationId, long historyId) {}

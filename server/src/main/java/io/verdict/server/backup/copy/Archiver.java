@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.BackupMessage.ClusterFenced;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.backup.archive.ArchiveException;
 import io.verdict.server.backup.archive.AsyncArchive;
@@ -14,6 +15,8 @@ import io.verdict.server.backup.call.Steps;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,17 +68,38 @@ public final class Archiver {
   /** Adds one restore point. It fails once it has stored nothing for {@code stallTimeout}. */
   public CompletableFuture<Manifest> createPoint(Duration stallTimeout) {
     lastPoint = null;
+    return retryUntil(() -> lastPoint != null, stallTimeout, () -> runRound(null))
+        .thenApply(unused -> requireNonNull(lastPoint));
+  }
+
+  /** As {@link #createPoint}, until a point has all decisions and writes of the fenced cluster. */
+  CompletableFuture<Manifest> createFinalPoint(Duration stallTimeout) {
+    return retryUntil(
+            () -> lastPoint != null && lastPoint.isFinal(), stallTimeout, () -> runRound(null))
+        .thenApply(unused -> requireNonNull(lastPoint));
+  }
+
+  /**
+   * Completes once the fence is committed. It fails if the cluster is not that of {@code primary}.
+   */
+  public CompletableFuture<Void> fenceCluster(Origin primary, Duration timeout) {
+    CompletableFuture<ClusterFenced> fenced = new CompletableFuture<>();
+    return retryUntil(
+        fenced::isDone, timeout, () -> source.fenceCluster(primary).thenAccept(fenced::complete));
+  }
+
+  private CompletableFuture<Void> retryUntil(
+      BooleanSupplier condition, Duration stallTimeout, Supplier<CompletableFuture<Void>> step) {
     progressNanos = loop.getMonotonicNanos();
     return Steps.repeatWhile(
-            () -> lastPoint == null,
-            () ->
-                runRound(null)
-                    .exceptionallyCompose(
-                        failure ->
-                            loop.getMonotonicNanos() - progressNanos < stallTimeout.toNanos()
-                                ? delayRetry(failure)
-                                : CompletableFuture.failedFuture(failure)))
-        .thenApply(unused -> requireNonNull(lastPoint));
+        () -> !condition.getAsBoolean(),
+        () ->
+            step.get()
+                .exceptionallyCompose(
+                    failure ->
+                        loop.getMonotonicNanos() - progressNanos < stallTimeout.toNanos()
+                            ? delayRetry(failure)
+                            : CompletableFuture.failedFuture(failure)));
   }
 
   /**

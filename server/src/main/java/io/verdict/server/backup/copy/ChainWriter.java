@@ -51,7 +51,22 @@ final class ChainWriter {
             ? completedFuture(Optional.of(known))
             : archive.submitCall(blocking -> Optional.ofNullable(blocking.findLastManifest(chain)));
     return previous.thenCompose(
-        manifest -> source.takeCut().thenCompose(cut -> copyCut(manifest.orElse(null), cut)));
+        manifest ->
+            manifest.filter(Manifest::isClosed).isPresent()
+                ? fencePrimary(manifest.get().origin())
+                : source.takeCut().thenCompose(cut -> copyCut(manifest.orElse(null), cut)));
+  }
+
+  /** A promotion that could not reach the primary leaves that to its archiver. */
+  private CompletableFuture<Archiver.Progress> fencePrimary(Origin origin) {
+    return source
+        .fenceCluster(origin)
+        .thenCompose(
+            fenced ->
+                CompletableFuture.failedFuture(
+                    new BackupException(
+                        ErrorCode.INVALID_REQUEST,
+                        "A standby of this backup was promoted, so this cluster is now fenced. Stop its nodes")));
   }
 
   private CompletableFuture<Archiver.Progress> copyCut(@Nullable Manifest previous, Cut cut) {

@@ -136,10 +136,11 @@ final class CopyRound {
                 Math.max(previous.pointMillis(), cut.wallClockMillis()),
                 sizeBytes)
             : new Manifest.Totals(previous.pointCount(), previous.pointMillis(), sizeBytes);
+    Manifest.Kind pointKind = cut.isFinal() ? Manifest.Kind.FINAL_POINT : Manifest.Kind.POINT;
     return new Manifest(
         id,
         source.getOrigin(cut),
-        isRestorable,
+        isRestorable ? pointKind : Manifest.Kind.INCOMPLETE,
         totals,
         cut.controllerIds(),
         List.copyOf(copies.values()),
@@ -300,7 +301,7 @@ final class CopyRound {
                             new ReadHead(
                                 requestId,
                                 groupId,
-                                parts.isEmpty() ? 0 : parts.get(0).index(),
+                                parts.isEmpty() ? group.upperIndex() : parts.get(0).index(),
                                 parts.stream().mapToInt(part -> part.data().length).sum()),
                         HeadPart.class)
                     .thenAccept(parts::add))

@@ -6,7 +6,9 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BackupMessage;
+import io.verdict.protocol.message.BackupMessage.ClusterFenced;
 import io.verdict.protocol.message.BackupMessage.Cut;
+import io.verdict.protocol.message.BackupMessage.FenceCluster;
 import io.verdict.protocol.message.BackupMessage.ReportPoint;
 import io.verdict.protocol.message.BackupMessage.Response;
 import io.verdict.protocol.message.BackupMessage.TakeCut;
@@ -70,10 +72,22 @@ public final class SourceCluster implements AutoCloseable {
 
   Origin getOrigin(Cut cut) {
     ClusterDescription description = requireNonNull(cluster.getDescription());
-    return new Origin(description.clusterId(), description.shardCount(), cut.historyId());
+    return new Origin(
+        description.clusterId(), description.shardCount(), cut.generationId(), cut.historyId());
   }
 
   CompletableFuture<Cut> takeCut() {
+    return callMetadataLeader(TakeCut::new, Cut.class);
+  }
+
+  CompletableFuture<ClusterFenced> fenceCluster(Origin origin) {
+    return callMetadataLeader(
+        requestId -> new FenceCluster(requestId, origin.clusterId(), origin.generationId()),
+        ClusterFenced.class);
+  }
+
+  private <T extends Response> CompletableFuture<T> callMetadataLeader(
+      LongFunction<BackupMessage> createRequest, Class<T> responseType) {
     return waitUntil(() -> cluster.getLeaderId(GroupIds.METADATA) != NodeIdentity.NO_NODE)
         .thenCompose(
             unused -> {
@@ -85,7 +99,7 @@ public final class SourceCluster implements AutoCloseable {
                           "No metadata leader is reachable: "
                               + Objects.requireNonNullElse(
                                   cluster.getLastConnectionError(), "none has answered")))
-                  : sendRequest(leaderId, GroupIds.METADATA, TakeCut::new, Cut.class);
+                  : sendRequest(leaderId, GroupIds.METADATA, createRequest, responseType);
             });
   }
 

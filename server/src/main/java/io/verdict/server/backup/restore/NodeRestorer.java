@@ -1,26 +1,31 @@
 package io.verdict.server.backup.restore;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Sets;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.runtime.Disk;
 import io.verdict.runtime.KeyValueStore;
 import io.verdict.runtime.Worker;
+import io.verdict.server.backup.archive.ArchiveException;
 import io.verdict.server.backup.archive.AsyncArchive;
 import io.verdict.server.backup.archive.ChainReader;
 import io.verdict.server.backup.archive.GroupCopy;
+import io.verdict.server.backup.archive.Manifest;
+import io.verdict.server.backup.archive.Origin;
 import io.verdict.server.backup.call.Steps;
 import io.verdict.server.controller.BackupMetadata;
 import io.verdict.server.coordinator.BackupShard;
+import io.verdict.server.identity.RestoreInProgress;
 import io.verdict.server.partition.log.BackupPartition;
 import io.verdict.server.raft.GroupLog;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.raft.StateMachine;
 import io.verdict.server.wal.NodeStorage;
 import io.verdict.server.wal.StorageConfig;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,9 +35,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /**
- * Writes one node's replicas of a restore point into an empty data directory, through the storage
- * of a node. The restored cluster then declares the loss, as after an offline backup. It is
- * confined to its event loop.
+ * Writes one node's replicas into its data directory, through the storage of a node. It continues
+ * from whatever that storage holds, so it resumes after a crash, and advances from one restore
+ * point to the next. It is confined to its event loop.
  */
 public final class NodeRestorer {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(5);
@@ -41,73 +46,121 @@ public final class NodeRestorer {
    * The restore ends with a checkpoint, so that the node's first start replays no WAL, whatever its
    * heap is.
    */
-  private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(2);
 
+  private final AsyncArchive archive;
   private final Target target;
-  private final RestoredCluster cluster;
+  private final int shardCount;
   private final NodeStorage storage;
   private final LogStore store;
   private final Map<Integer, GroupImporter> importers = new TreeMap<>();
 
-  /** The data directory of {@code nodeId}, and the threads that write it. */
+  /**
+   * The data directory of {@code nodeId}, and the threads that write it.
+   *
+   * @param onProgress gets the bytes that were read for the current restore point
+   */
   public record Target(
       int nodeId,
       Disk disk,
       KeyValueStore.Factory keyStores,
       StorageConfig config,
       EventLoop loop,
-      Worker.Factory workers) {}
+      Worker.Factory workers,
+      LongConsumer onProgress) {}
 
-  private NodeRestorer(Target target, RestoredCluster cluster, NodeStorage storage) {
+  private NodeRestorer(AsyncArchive archive, Target target, int shardCount, NodeStorage storage) {
+    this.archive = archive;
     this.target = target;
-    this.cluster = cluster;
+    this.shardCount = shardCount;
     this.storage = storage;
     store = storage.getLogStore(0);
-    for (GroupCopy copy : cluster.point().groups()) {
-      if (cluster.listHostIds(copy.groupId()).contains(target.nodeId())) {
-        importers.put(
-            copy.groupId(),
-            new GroupImporter(copy, createMachine(copy), store, cluster.getGenerationId()));
-      }
-    }
+    store.getLogs().forEach(log -> getImporter(log.getGroupId()).recoverLog(log));
+    storage.enableCheckpoints();
   }
 
-  /**
-   * After a failure the directory has no identity, so no node uses its logs. {@code onProgress}
-   * gets the bytes read so far.
-   */
-  public static CompletableFuture<Void> restoreNode(
-      AsyncArchive archive, RestoredCluster cluster, Target target, LongConsumer onProgress) {
-    int nodeId = target.nodeId();
-    if (!cluster.point().controllerIds().contains(nodeId)
-        && !cluster.listBrokerIds().contains(nodeId)) {
-      return CompletableFuture.failedFuture(
-          new IllegalArgumentException(
-              "The restore point has the controllers %s and the brokers %s, but no node %d"
-                  .formatted(cluster.point().controllerIds(), cluster.listBrokerIds(), nodeId)));
-    }
+  /** Restores {@code point}. The cluster then declares the loss, as after an offline backup. */
+  public static CompletableFuture<RestoredCluster> restoreNode(
+      AsyncArchive archive, Manifest point, Target target) {
+    return new MetadataReader(archive)
+        .readCluster(point, /* isLossless= */ false)
+        .thenCompose(
+            cluster -> {
+              cluster.checkMember(target.nodeId());
+              return openDirectory(
+                      archive, target, point.origin(), "the restore point " + point.id())
+                  .thenCompose(restorer -> restorer.completeDirectory(cluster))
+                  .thenApply(unused -> cluster);
+            });
+  }
 
+  /** The directory must be empty, or hold an incomplete restore for the same {@code purpose}. */
+  static CompletableFuture<NodeRestorer> openDirectory(
+      AsyncArchive archive, Target target, Origin origin, String purpose) {
+    var marker =
+        new RestoreInProgress(
+            target.nodeId(),
+            "%s of cluster %s (history %x)"
+                .formatted(purpose, origin.clusterId(), origin.historyId()));
     return archive
         .submitCall(
-            unused ->
-                NodeStorage.open(
-                    target.disk(),
-                    target.workers(),
-                    List.of(target.loop()),
-                    createConfig(target.config())))
+            unused -> {
+              markDirectory(target.disk(), marker);
+              return NodeStorage.open(
+                  target.disk(),
+                  target.workers(),
+                  List.of(target.loop()),
+                  createConfig(target.config()));
+            })
+        .thenApply(storage -> new NodeRestorer(archive, target, origin.shardCount(), storage));
+  }
+
+  /** Imports all entries of {@code cluster}, whose chain must have a later restore point. */
+  CompletableFuture<Void> followCluster(RestoredCluster cluster) {
+    return importGroups(cluster, /* isLast= */ false)
+        .thenRun(
+            () -> {
+              importers.values().forEach(GroupImporter::rollDeletedSegment);
+              store.requestSync();
+            });
+  }
+
+  /** Makes the directory that of a node of {@code cluster}, and closes it. */
+  CompletableFuture<Void> completeDirectory(RestoredCluster cluster) {
+    return importGroups(cluster, /* isLast= */ true)
         .thenCompose(
-            storage ->
-                new NodeRestorer(target, cluster, storage)
-                    .importGroups(archive, onProgress)
-                    .thenCompose(
-                        unused ->
-                            archive.submitCall(
-                                blocking -> {
-                                  storage.close();
-                                  cluster.writeIdentity(target.disk(), nodeId);
-                                  return storage;
-                                })))
+            unused ->
+                Steps.runForEach(listCopies(cluster), 1, copy -> completeGroup(cluster, copy)))
+        .thenCompose(unused -> checkpointLogs())
+        .thenCompose(
+            unused ->
+                archive.submitCall(
+                    blocking -> {
+                      storage.close();
+                      cluster.writeIdentity(target.disk(), target.nodeId());
+                      RestoreInProgress.FILE.deleteRecord(target.disk());
+                      return cluster;
+                    }))
         .thenRun(() -> {});
+  }
+
+  private static void markDirectory(Disk disk, RestoreInProgress marker) throws IOException {
+    RestoreInProgress stored = RestoreInProgress.FILE.readOptionalRecord(disk);
+    if (stored == null
+        && disk.listDirectory("").stream()
+            .allMatch(
+                name ->
+                    name.equals("lost+found") || name.startsWith(RestoreInProgress.FILE.path()))) {
+      RestoreInProgress.FILE.writeRecord(disk, marker);
+    } else if (!marker.equals(stored)) {
+      throw new ArchiveException(
+          "The data directory is not empty%s; move it aside, or choose another directory"
+              .formatted(
+                  stored == null
+                      ? ""
+                      : ": it has a part of node %d of %s"
+                          .formatted(stored.nodeId(), stored.source())));
+    }
   }
 
   private static StorageConfig createConfig(StorageConfig config) {
@@ -123,47 +176,76 @@ public final class NodeRestorer {
         config.reserveBytes());
   }
 
-  private StateMachine createMachine(GroupCopy copy) {
-    int groupId = copy.groupId();
+  private GroupImporter getImporter(int groupId) {
+    return importers.computeIfAbsent(
+        groupId, unused -> new GroupImporter(groupId, createMachine(groupId), store));
+  }
+
+  private StateMachine createMachine(int groupId) {
     if (GroupIds.isShard(groupId)) {
       return new BackupShard(
           GroupIds.getShard(groupId),
-          cluster.point().origin().shardCount(),
-          copy.baseIndex(),
+          shardCount,
           target.loop(),
           target.workers(),
           target.keyStores());
     }
-    return groupId == GroupIds.METADATA
-        ? new BackupMetadata()
-        : new BackupPartition(copy.baseIndex());
+    return groupId == GroupIds.METADATA ? new BackupMetadata() : new BackupPartition();
   }
 
-  private CompletableFuture<Void> importGroups(AsyncArchive archive, LongConsumer onProgress) {
-    storage.enableCheckpoints();
-    ChainReader reader = new ChainReader(archive, cluster.point(), importers::containsKey);
-    return reader
-        .readPieces(
-            piece -> {
-              onProgress.accept(reader.getReadBytes());
-              GroupImporter importer = requireNonNull(importers.get(piece.groupId()));
-              return importer
-                  .importPiece(piece)
-                  .thenCompose(
-                      unused ->
-                          waitWhile(
-                              () ->
-                                  store.isBacklogged()
-                                      || (importer.machine instanceof BackupShard shard
-                                          && shard.pollBacklog())));
-            })
-        .thenCompose(
-            unused ->
-                Steps.runForEach(
-                    importers.entrySet(),
-                    1,
-                    group -> completeGroup(group.getKey(), group.getValue())))
-        .thenCompose(unused -> checkpointLogs());
+  private List<GroupCopy> listCopies(RestoredCluster cluster) {
+    return cluster.point().groups().stream()
+        .filter(copy -> cluster.listHostIds(copy.groupId()).contains(target.nodeId()))
+        .toList();
+  }
+
+  private CompletableFuture<Void> importGroups(RestoredCluster cluster, boolean isLast) {
+    Map<Integer, Long> appliedIndexes = new TreeMap<>();
+    for (GroupCopy copy : listCopies(cluster)) {
+      GroupImporter importer = getImporter(copy.groupId());
+      importer.setTarget(copy, isLast);
+      appliedIndexes.put(copy.groupId(), importer.getAppliedIndex());
+    }
+    for (int groupId : List.copyOf(Sets.difference(importers.keySet(), appliedIndexes.keySet()))) {
+      if (GroupIds.isPartition(groupId)) {
+        importers.remove(groupId);
+        store.deleteLog(groupId);
+      } else {
+        throw new IllegalArgumentException(
+            "Node %d is no longer a controller of the primary cluster. Empty its data directory"
+                .formatted(target.nodeId()));
+      }
+    }
+
+    ChainReader reader = new ChainReader(archive, cluster.point(), appliedIndexes);
+    return reader.readPieces(
+        piece -> {
+          target.onProgress().accept(reader.getReadBytes());
+          GroupImporter importer = getImporter(piece.groupId());
+          return importer
+              .importPiece(piece)
+              .thenCompose(
+                  unused ->
+                      waitWhile(
+                          () ->
+                              store.isBacklogged()
+                                  || (importer.machine instanceof BackupShard shard
+                                      && shard.pollBacklog())));
+        });
+  }
+
+  private CompletableFuture<Void> completeGroup(RestoredCluster cluster, GroupCopy copy) {
+    GroupImporter importer = getImporter(copy.groupId());
+    long index = copy.endIndex();
+    if (importer.machine instanceof BackupMetadata metadata) {
+      importer.appendEntry(
+          ++index, LogEntry.Type.COMMAND, metadata.createStartCommand(cluster::getDirectoryId));
+    }
+    importer.appendEntry(
+        index + 1, LogEntry.Type.MEMBERSHIP, cluster.createMembership(copy.groupId()).encode());
+
+    CompletableFuture<Void> flushed = importer.flushKeys();
+    return waitWhile(() -> !flushed.isDone());
   }
 
   private CompletableFuture<Void> checkpointLogs() {
@@ -179,21 +261,11 @@ public final class NodeRestorer {
         () -> {
           // A checkpoint that was running has the last entries, but leaves their WAL. Only a change
           // starts another.
-          store.getLogs().stream().limit(1).forEach(GroupLog::invalidateSnapshot);
-          return !synced.isDone() || storage.getMetrics().uncheckpointedBytes() > 0;
+          List<GroupLog> logs = store.getLogs();
+          logs.stream().limit(1).forEach(GroupLog::invalidateSnapshot);
+          return !synced.isDone()
+              || (!logs.isEmpty() && storage.getMetrics().uncheckpointedBytes() > 0);
         });
-  }
-
-  private CompletableFuture<Void> completeGroup(int groupId, GroupImporter importer) {
-    if (importer.machine instanceof BackupMetadata metadata) {
-      importer.appendEntry(
-          LogEntry.Type.COMMAND, metadata.createRegistrations(cluster::getDirectoryId));
-    }
-    importer.appendEntry(LogEntry.Type.MEMBERSHIP, cluster.createMembership(groupId).encode());
-
-    CompletableFuture<Void> flushed = new CompletableFuture<>();
-    importer.flushExternalState(() -> flushed.complete(null));
-    return waitWhile(() -> !flushed.isDone());
   }
 
   /** Storage retries on a full disk without a limit, so that ends the restore. */

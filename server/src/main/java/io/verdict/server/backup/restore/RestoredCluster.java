@@ -12,11 +12,8 @@ import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Versions;
 import io.verdict.runtime.Disk;
-import io.verdict.server.backup.archive.AsyncArchive;
-import io.verdict.server.backup.archive.ChainReader;
 import io.verdict.server.backup.archive.Manifest;
 import io.verdict.server.backup.archive.Origin;
-import io.verdict.server.controller.BackupMetadata;
 import io.verdict.server.identity.BackupRuns;
 import io.verdict.server.identity.DirectoryIdentity;
 import io.verdict.server.identity.GenerationFile;
@@ -27,23 +24,27 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * The nodes and identities of the cluster that a restore point becomes. They depend only on that
  * point, so the nodes are restored independently. Nodes of different points, and those of the
  * original cluster, have different generations.
  */
-public record RestoredCluster(Manifest point, ClusterMetadata metadata) {
-  /** Reads the metadata log of {@code point}. */
-  public static CompletableFuture<RestoredCluster> readCluster(
-      AsyncArchive archive, Manifest point) {
-    BackupMetadata state = new BackupMetadata();
-    GroupImporter importer =
-        new GroupImporter(point.groups().get(0), state, /* store= */ null, /* generation= */ 0);
-    return new ChainReader(archive, point, groupId -> groupId == GroupIds.METADATA)
-        .readPieces(importer::importPiece)
-        .thenApply(unused -> new RestoredCluster(point, state.getMetadata()));
+public record RestoredCluster(Manifest point, ClusterMetadata metadata, boolean isLossless) {
+  /** Returns whether {@code nodeIds} hold a majority of every group. */
+  public boolean hasEveryMajority(List<Integer> nodeIds) {
+    return point.groups().stream()
+        .map(copy -> listHostIds(copy.groupId()))
+        .allMatch(
+            hostIds -> 2 * hostIds.stream().filter(nodeIds::contains).count() > hostIds.size());
+  }
+
+  void checkMember(int nodeId) {
+    if (!point.controllerIds().contains(nodeId) && !listBrokerIds().contains(nodeId)) {
+      throw new IllegalArgumentException(
+          "The restore point has the controllers %s and the brokers %s, but no node %d"
+              .formatted(point.controllerIds(), listBrokerIds(), nodeId));
+    }
   }
 
   public List<Integer> listBrokerIds() {
@@ -60,7 +61,9 @@ public record RestoredCluster(Manifest point, ClusterMetadata metadata) {
   Membership createMembership(int groupId) {
     return new Membership(
         listHostIds(groupId).stream()
-            .map(nodeId -> new Member(nodeId, getDirectoryId(nodeId), getGenerationId()))
+            .map(
+                nodeId ->
+                    new Member(nodeId, getDirectoryId(nodeId), GroupImporter.MEMBER_GENERATION))
             .toList(),
         List.of());
   }
@@ -69,15 +72,11 @@ public record RestoredCluster(Manifest point, ClusterMetadata metadata) {
     return deriveId(nodeId);
   }
 
-  /** Returns the id of the cluster's generation, which is also the generation of each member. */
-  long getGenerationId() {
+  private long getGenerationId() {
     return deriveId(NodeIdentity.NO_NODE);
   }
 
-  /**
-   * Completes a directory that has its logs. A node ignores logs without an identity, so that is
-   * written last. It blocks.
-   */
+  /** Completes a directory that has its logs. It blocks. */
   void writeIdentity(Disk disk, int nodeId) throws IOException {
     Map<Integer, Long> lastTerms = new TreeMap<>();
     if (point.controllerIds().contains(nodeId)) {
@@ -88,7 +87,11 @@ public record RestoredCluster(Manifest point, ClusterMetadata metadata) {
     RestoreMarker.FILE.writeRecord(
         disk,
         new RestoreMarker(
-            getDirectoryId(nodeId), point.totals().pointMillis(), lastTerms, Versions.V4));
+            getDirectoryId(nodeId),
+            point.totals().pointMillis(),
+            lastTerms,
+            Versions.V4,
+            isLossless));
     // The original cluster may still run at the registered addresses.
     BackupRuns.FILE.writeRecord(
         disk,
@@ -115,6 +118,7 @@ public record RestoredCluster(Manifest point, ClusterMetadata metadata) {
             .putUnencodedChars(point.origin().clusterId() + " " + point.id())
             .putLong(point.origin().historyId())
             .putLong(point.totals().pointMillis())
+            .putBoolean(isLossless)
             .putInt(nodeId)
             .hash()
             .asLong();

@@ -1,10 +1,15 @@
 package io.verdict.server.backup.source;
 
+import static java.util.Objects.requireNonNull;
+
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterClient;
+import io.verdict.protocol.message.BackupMessage.ClusterFenced;
 import io.verdict.protocol.message.BackupMessage.Cut;
+import io.verdict.protocol.message.BackupMessage.FenceCluster;
 import io.verdict.protocol.message.BackupMessage.LogEnds;
 import io.verdict.protocol.message.BackupMessage.Refusal;
+import io.verdict.protocol.message.BackupMessage.Response;
 import io.verdict.protocol.message.BackupMessage.ShardHeld;
 import io.verdict.protocol.message.BackupMessage.ShardReleased;
 import io.verdict.protocol.message.BackupMessage.TakeCut;
@@ -22,7 +27,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 
-/** Takes cuts for archivers, one at a time, on a controller's first event loop. */
+/**
+ * Takes cuts for archivers, one at a time, and fences the cluster for them. It runs on a
+ * controller's first event loop.
+ */
 public final class CutServer {
   private static final int MAX_WAITING_COUNT = 16;
 
@@ -35,13 +43,17 @@ public final class CutServer {
 
   private record WaitingRequest(Connection connection, long requestId) {}
 
-  public CutServer(LoopContext context, ClusterClient cluster, long generationId) {
+  public CutServer(
+      LoopContext context, ClusterClient cluster, long generationId, Runnable requestFence) {
     loop = context.loop();
     this.cluster = cluster;
     this.generationId = generationId;
     calls = new BackupCalls(loop);
     MessageDispatcher dispatcher = context.dispatcher();
     dispatcher.register(TakeCut.class, this::handleRequest);
+    dispatcher.register(
+        FenceCluster.class,
+        (connection, request) -> connection.send(fenceCluster(request, requestFence)));
     dispatcher.register(ShardHeld.class, calls::handleResponse);
     dispatcher.register(ShardReleased.class, calls::handleResponse);
     dispatcher.register(LogEnds.class, calls::handleResponse);
@@ -71,6 +83,23 @@ public final class CutServer {
     }
   }
 
+  /** A standby has its primary's cluster id, and may have taken its addresses. */
+  private Response fenceCluster(FenceCluster request, Runnable requestFence) {
+    if (request.generationId() != generationId
+        || !request.clusterId().equals(requireNonNull(cluster.getDescription()).clusterId())
+        || cluster.getMetadata().getClusterVersion() < Versions.V4) {
+      return new Refusal(
+          request.requestId(),
+          cluster.isMetadataCaughtUp() ? ErrorCode.INVALID_REQUEST : ErrorCode.NO_QUORUM,
+          "This cluster is not the primary of that backup, so it is not fenced. Back it up to another URL");
+    }
+
+    requestFence.run();
+    return cluster.getMetadata().isFenced()
+        ? new ClusterFenced(request.requestId())
+        : new Refusal(request.requestId(), ErrorCode.NO_QUORUM, "The fence is not committed yet");
+  }
+
   private void startNextCut() {
     if (isBusy || waitingRequests.isEmpty()) {
       return;
@@ -96,7 +125,9 @@ public final class CutServer {
                                           failure == null
                                               ? new Cut(
                                                   request.requestId(),
+                                                  cut.generationId(),
                                                   cut.historyId(),
+                                                  cut.isFinal(),
                                                   cut.wallClockMillis(),
                                                   cut.controllerIds(),
                                                   cut.groups())

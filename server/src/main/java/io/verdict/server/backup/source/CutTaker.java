@@ -65,6 +65,7 @@ final class CutTaker {
   private final long[] lossIds;
   private long wallClockMillis;
   private long holdNanos;
+  private int sealedShardCount;
 
   CutTaker(EventLoop loop, ClusterClient cluster, BackupCalls calls) {
     this.loop = loop;
@@ -122,6 +123,7 @@ final class CutTaker {
         .thenAccept(
             end -> {
               lossIds[shard] = end.lossId();
+              sealedShardCount += end.isSealed() ? 1 : 0;
               groups.put(
                   groupId,
                   new GroupCut(groupId, nodeId, end.baseIndex(), end.index(), end.index()));
@@ -196,10 +198,15 @@ final class CutTaker {
                     request.getKey(),
                     requireNonNull(request.getKey().getPeer().node()).nodeId(),
                     timing.getLeaderTimeoutNanos(),
-                    id -> new GetLogEnds(id, request.getValue(), awaitsDeferredCommits),
+                    id -> new GetLogEnds(id, request.getValue(), awaitsDeferredCommits, isFinal()),
                     LogEnds.class)
                 .exceptionally(failure -> new LogEnds(0, List.of()))
                 .thenAccept(ends -> ends.logs().forEach(log -> bounds.put(log.groupId(), log))));
+  }
+
+  /** No entry of a partition can depend on a decision after the seals. */
+  private boolean isFinal() {
+    return sealedShardCount == shardCount;
   }
 
   private List<PartitionMetadata> listMissingPartitions(Map<Integer, LogBounds> bounds) {
@@ -238,7 +245,9 @@ final class CutTaker {
       int groupId = partition.groupId();
       LogBounds upper = requireNonNull(upperBounds.get(groupId));
       LogBounds lower =
-          lowerBounds.getOrDefault(groupId, new LogBounds(groupId, upper.nodeId(), 0, 0));
+          isFinal()
+              ? upper
+              : lowerBounds.getOrDefault(groupId, new LogBounds(groupId, upper.nodeId(), 0, 0));
       groups.put(
           groupId,
           new GroupCut(
@@ -257,6 +266,12 @@ final class CutTaker {
             .sorted()
             .toList();
     return new Cut(
-        0, history.hash().asLong(), wallClockMillis, controllerIds, List.copyOf(groups.values()));
+        0,
+        generationId,
+        history.hash().asLong(),
+        isFinal(),
+        wallClockMillis,
+        controllerIds,
+        List.copyOf(groups.values()));
   }
 }

@@ -1,7 +1,5 @@
 package io.verdict.server.backup.source;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Iterables;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
@@ -72,7 +70,9 @@ public final class LogServer {
           .dispatcher()
           .register(
               GetLogEnds.class,
-              new LogEndReporter(context.identity().nodeId(), broker)::reportEnds);
+              new LogEndReporter(
+                      context.identity().nodeId(), broker, context.cluster().getMetadata())
+                  ::reportEnds);
     }
   }
 
@@ -128,7 +128,11 @@ public final class LogServer {
     long firstIndex =
         GroupIds.isPartition(request.groupId())
             ? log.getBaseIndex()
-            : requireNonNull(Iterables.getLast(log.getSegments())).baseIndex();
+            : log.getSegments().stream()
+                .mapToLong(LogReader.Segment::baseIndex)
+                .filter(index -> index <= request.index())
+                .max()
+                .orElse(log.getBaseIndex());
     long appliedIndex = replica.getAppliedIndex();
     log.readSegmentSnapshot(
         request.offset() == 0 ? firstIndex : request.index(),

@@ -144,6 +144,13 @@ public sealed interface StateRecord {
   @Tag(44)
   record StartGeneration(long generationId) implements StateRecord {}
 
+  /**
+   * The last decision of a fenced cluster precedes this record. Only a {@link StartGeneration}
+   * admits further ones.
+   */
+  @Tag(45)
+  record Seal() implements StateRecord {}
+
   /** Admits unstored keys without a creation time again, after every earlier loss. */
   @Tag(41)
   record AcknowledgeLoss() implements StateRecord {}

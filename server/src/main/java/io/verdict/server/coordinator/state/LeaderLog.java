@@ -69,6 +69,9 @@ public final class LeaderLog {
 
   private boolean active = true;
 
+  /** Whether the log has a seal. Later records stay buffered, so their callbacks never run. */
+  private boolean isSealed;
+
   private static final class Batch {
     final CommitBatchWriter commits = new CommitBatchWriter();
     final List<StateRecord> records = new ArrayList<>();
@@ -89,7 +92,8 @@ public final class LeaderLog {
     this.loop = context.loop();
 
     this.lossHistory = state.getLossHistory();
-    this.hold = new ShardHold(this, replica, loop, lossHistory, this::scheduleFlush);
+    this.hold = new ShardHold(this, replica, loop, state, this::scheduleFlush);
+    this.isSealed = state.isSealed();
     this.config = config;
     this.term = replica.getTerm();
     this.startLogTimeMillis = logTimeMillis;
@@ -112,7 +116,7 @@ public final class LeaderLog {
 
   /** Returns why new work must be refused, or NONE. */
   public ErrorCode getAdmissionError() {
-    return replica.getAppendError();
+    return isSealed ? ErrorCode.NO_QUORUM : replica.getAppendError();
   }
 
   /** Returns why a resolution must be refused, or NONE. Overload and a full disk are no reason. */
@@ -128,7 +132,7 @@ public final class LeaderLog {
    * As {@link #getResolutionError}, for a request that would wait for this log or for the store.
    */
   public ErrorCode getQueryError() {
-    ErrorCode error = getResolutionError();
+    ErrorCode error = isSealed ? ErrorCode.NO_QUORUM : getResolutionError();
     return error == ErrorCode.NONE && budgets.queries().isExhausted()
         ? ErrorCode.OVERLOADED
         : error;
@@ -239,7 +243,7 @@ public final class LeaderLog {
         && getResolutionError() == ErrorCode.NONE) {
       bufferedBatches.add(new Batch());
     }
-    if (!bufferedBatches.isEmpty() || !unconfirmedTasks.isEmpty()) {
+    if (!bufferedBatches.isEmpty() || !unconfirmedTasks.isEmpty() || metadata.isFenced()) {
       scheduleFlush();
     }
   }
@@ -256,6 +260,16 @@ public final class LeaderLog {
     if (!active || !replica.isLeader() || replica.getTerm() != term) {
       return;
     }
+    if (metadata.isFenced() && !isSealed && !hold.isActive()) {
+      isSealed = true;
+      Batch seal = new Batch();
+      seal.records.add(new StateRecord.Seal());
+      appendBatch(seal);
+    }
+    if (isSealed) {
+      return; // No read is confirmed either, since the standby may have committed more.
+    }
+
     while (!bufferedBatches.isEmpty() && !hold.isActive()) {
       appendBatch(bufferedBatches.removeFirst());
     }

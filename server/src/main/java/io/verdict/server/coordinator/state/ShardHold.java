@@ -24,18 +24,17 @@ public final class ShardHold {
   private final LeaderLog log;
   private final Replica replica;
   private final EventLoop loop;
-  private final DataLossHistory lossHistory;
+  private final ShardState state;
   private final Runnable onEnd;
   private @Nullable ActiveHold active;
 
-  private record ActiveHold(long id, long lastIndex, EventLoop.Timer timer) {}
+  private record ActiveHold(long id, long lastIndex, boolean isSealed, EventLoop.Timer timer) {}
 
-  ShardHold(
-      LeaderLog log, Replica replica, EventLoop loop, DataLossHistory lossHistory, Runnable onEnd) {
+  ShardHold(LeaderLog log, Replica replica, EventLoop loop, ShardState state, Runnable onEnd) {
     this.log = log;
     this.replica = replica;
     this.loop = loop;
-    this.lossHistory = lossHistory;
+    this.state = state;
     this.onEnd = onEnd;
   }
 
@@ -44,7 +43,8 @@ public final class ShardHold {
   }
 
   public void startHold(Connection connection, HoldShard request) {
-    if (active != null || log.getQueryError() != ErrorCode.NONE) {
+    if (active != null
+        || (state.isSealed() ? log.getResolutionError() : log.getQueryError()) != ErrorCode.NONE) {
       refuseRequest(connection, request, "is held by another cut, is overloaded or has no quorum");
       return;
     }
@@ -54,6 +54,7 @@ public final class ShardHold {
           new ActiveHold(
               request.holdId(),
               replica.getLastIndex(),
+              state.isSealed(),
               loop.schedule(request.timeoutNanos(), this::endHold));
     }
     connection.send(new ShardHeld(request.requestId()));
@@ -67,24 +68,29 @@ public final class ShardHold {
     }
 
     endHold();
-    // A successor may have committed later entries during the hold.
-    log.runAfterCommit(
-        () -> log.confirmLeadership(() -> confirmEnd(connection, request, hold.lastIndex())));
+    if (hold.isSealed()) {
+      confirmEnd(connection, request, hold);
+    } else {
+      // A successor may have committed later entries during the hold.
+      log.runAfterCommit(() -> log.confirmLeadership(() -> confirmEnd(connection, request, hold)));
+    }
   }
 
-  private void confirmEnd(Connection connection, ReleaseShard request, long index) {
+  private void confirmEnd(Connection connection, ReleaseShard request, ActiveHold hold) {
+    long index = hold.lastIndex();
     if (replica.getAppliedIndex() < index) {
       refuseRequest(connection, request, "has not committed a change of its membership");
       return;
     }
 
-    DataLossHistory.Loss loss = lossHistory.getLastLoss();
+    DataLossHistory.Loss loss = state.getLossHistory().getLastLoss();
     connection.send(
         new ShardReleased(
             request.requestId(),
             Math.min(index, replica.getLogReader().getBaseIndex()),
             index,
-            loss == null ? 0 : loss.gapEndMillis()));
+            loss == null ? 0 : loss.gapEndMillis(),
+            hold.isSealed()));
   }
 
   private void endHold() {

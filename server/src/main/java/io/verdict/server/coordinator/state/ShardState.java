@@ -58,6 +58,7 @@ public final class ShardState {
   private long keyHorizonMillis;
   private long handleHorizonMillis;
   private long generationId;
+  private boolean isSealed;
 
   // Only a leader of version 1 uses these, after it has received them in a snapshot.
   private long lastProducerId;
@@ -92,7 +93,10 @@ public final class ShardState {
 
   /** A snapshot of a log that holds records of cluster version 4. */
   record ImageV4(
-      ImageV3 base, List<StateRecord.SettleTransactions> settlements, long generationId) {}
+      ImageV3 base,
+      List<StateRecord.SettleTransactions> settlements,
+      long generationId,
+      boolean isSealed) {}
 
   /** Restores {@code snapshot}, which is empty for the initial state. */
   public ShardState(int shard, int shardCount, ShardStore store, byte[] snapshot) {
@@ -103,6 +107,7 @@ public final class ShardState {
         snapshot.length == 0 ? upgradeImage(createInitialImage()) : decodeSnapshot(snapshot);
     settledOutcomes = new SettledOutcomes(imageV4.settlements());
     generationId = imageV4.generationId();
+    isSealed = imageV4.isSealed();
     ImageV3 imageV3 = imageV4.base();
     deletionMarks = new DeletionMarks(imageV3.deletionMarks());
     withheldOutcomes = new WithheldOutcomes(imageV3.withheldOutcomes());
@@ -149,7 +154,7 @@ public final class ShardState {
       return upgradeImage(CODEC_V2.decode(snapshot));
     }
     return CODEC_V3.canDecode(snapshot)
-        ? new ImageV4(CODEC_V3.decode(snapshot), List.of(), 0)
+        ? new ImageV4(CODEC_V3.decode(snapshot), List.of(), 0, false)
         : CODEC_V4.decode(snapshot);
   }
 
@@ -158,7 +163,8 @@ public final class ShardState {
         new ImageV3(
             image, TransactionRegistry.Image.EMPTY, WithheldOutcomes.Image.EMPTY, new int[0]),
         List.of(),
-        0);
+        0,
+        false);
   }
 
   public byte[] createSnapshot() {
@@ -181,7 +187,8 @@ public final class ShardState {
     if (!registry.isEmpty()
         || !withheldOutcomes.isEmpty()
         || !deletionMarks.isEmpty()
-        || generationId != 0) {
+        || generationId != 0
+        || isSealed) {
       ImageV3 imageV3 =
           new ImageV3(
               imageV2,
@@ -189,9 +196,9 @@ public final class ShardState {
               withheldOutcomes.createImage(),
               deletionMarks.createImage());
       List<StateRecord.SettleTransactions> settlements = settledOutcomes.listRecords();
-      return settlements.isEmpty() && generationId == 0
+      return settlements.isEmpty() && generationId == 0 && !isSealed
           ? CODEC_V3.encode(imageV3)
-          : CODEC_V4.encode(new ImageV4(imageV3, settlements, generationId));
+          : CODEC_V4.encode(new ImageV4(imageV3, settlements, generationId, isSealed));
     }
     return lossHistory.isEmpty() ? CODEC.encode(image) : CODEC_V2.encode(imageV2);
   }
@@ -273,7 +280,10 @@ public final class ShardState {
       settledOutcomes.addRecord(settlement);
     } else if (record instanceof StateRecord.StartGeneration generation) {
       generationId = generation.generationId();
+      isSealed = false;
       closeAllEpochs();
+    } else if (record instanceof StateRecord.Seal) {
+      isSealed = true;
     } else if (record instanceof StateRecord.AcknowledgeLoss) {
       withheldOutcomes.acknowledgeLoss();
     } else if (record instanceof StateRecord.SetWallClock clock) {
@@ -434,6 +444,11 @@ public final class ShardState {
 
   public long getImportedNumber(int homeShard) {
     return importedNumbers[homeShard];
+  }
+
+  /** Returns whether a {@link StateRecord.Seal} forbids further entries. */
+  public boolean isSealed() {
+    return isSealed;
   }
 
   public DataLossHistory getLossHistory() {

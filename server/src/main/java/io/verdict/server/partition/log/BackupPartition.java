@@ -4,14 +4,11 @@ import io.verdict.server.raft.StateMachine;
 
 /** The state of a partition while a restore writes its log. */
 public final class BackupPartition implements StateMachine {
-  private static final int TRIM_INTERVAL = 4_096;
-
-  private final long baseIndex;
   private PartitionState state = new PartitionState(new byte[0], 0, 0);
 
-  /** The restored log starts after {@code baseIndex}. */
-  public BackupPartition(long baseIndex) {
-    this.baseIndex = baseIndex;
+  /** Forgets the aborted batches so far, whose entries the restored log omits. */
+  public void trimDeletedBatches() {
+    state.abortedBatches.advanceStartOffset(state.getFirstUnmarkedOffset());
   }
 
   /** Forgets the aborted batches that {@code head}, the snapshot of a segment, lists. */
@@ -26,9 +23,6 @@ public final class BackupPartition implements StateMachine {
       state.applyControlEntry(ControlEntry.decodeEntry(payload), term, 0);
     } else {
       state.applyWrite(new WriteEntry(payload), term, 0);
-    }
-    if (index <= baseIndex && index % TRIM_INTERVAL == 0) {
-      state.abortedBatches.advanceStartOffset(state.getFirstUnmarkedOffset());
     }
   }
 

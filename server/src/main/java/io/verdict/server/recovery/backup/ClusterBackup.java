@@ -198,7 +198,7 @@ public record ClusterBackup(Path directory) {
     return directory.resolve("node-" + nodeId);
   }
 
-  public static FileDisk openEmptyDirectory(Path path) throws IOException {
+  private static FileDisk openEmptyDirectory(Path path) throws IOException {
     FileDisk disk = FileDisk.open(path);
     if (!disk.listDirectory("").stream().allMatch("lost+found"::equals)) {
       disk.close();

@@ -154,7 +154,8 @@ public final class RestorePlan {
             directoryId,
             wallClockMillis,
             lastTerms,
-            findUnprovenShards().isEmpty() ? 0 : Versions.V4));
+            findUnprovenShards().isEmpty() ? 0 : Versions.V4,
+            /* isLossless= */ false));
     // The runs after the backup must not pass for lost runs of the restored directory.
     target.delete(IncarnationKey.FILE.path());
     BackupRuns.FILE.writeRecord(target, new BackupRuns(List.copyOf(incarnationIds)));

@@ -1,0 +1,165 @@
+package io.verdict.server.backup.restore;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.verdict.runtime.Disk;
+import io.verdict.server.backup.archive.Archive;
+import io.verdict.server.backup.archive.ArchiveException;
+import io.verdict.server.backup.archive.AsyncArchive;
+import io.verdict.server.backup.archive.Catalog;
+import io.verdict.server.backup.archive.Manifest;
+import io.verdict.server.backup.archive.Origin;
+import io.verdict.server.backup.archive.Promotion;
+import io.verdict.server.backup.call.Steps;
+import io.verdict.server.identity.RestoreInProgress;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one node's data directory close to an archive's newest restore point, and completes it at
+ * the promotion. It stays one point behind, so it never has an entry that the promotion must
+ * rewrite. It is confined to its event loop.
+ */
+public final class StandbyNode {
+  private static final long POLL_NANOS = MILLISECONDS.toNanos(500);
+
+  /** A listing costs far more than the read of the next manifest, and only finds a new chain. */
+  private static final long LISTING_INTERVAL_NANOS = SECONDS.toNanos(10);
+
+  private final AsyncArchive archive;
+  private final NodeRestorer.Target target;
+  private final String standbyName;
+  private final Listener listener;
+  private final MetadataReader metadata;
+  private @Nullable NodeRestorer restorer;
+  private @Nullable Manifest newestPoint;
+  private @Nullable RestoredCluster promotedCluster;
+  private long nextListingNanos = Long.MIN_VALUE;
+
+  /** Is called on the event loop. */
+  public interface Listener {
+    void onApplied(Manifest point);
+
+    /** Reports a failure after which the standby tries again. */
+    void onFailure(String detail);
+  }
+
+  public StandbyNode(
+      AsyncArchive archive, NodeRestorer.Target target, String standbyName, Listener listener) {
+    this.archive = archive;
+    this.target = target;
+    this.standbyName = standbyName;
+    this.listener = listener;
+    metadata = new MetadataReader(archive);
+  }
+
+  /** Completes once this standby is promoted, and a node can start on the directory. */
+  public CompletableFuture<RestoredCluster> followArchive() {
+    return archive
+        .submitCall(this::registerNode)
+        .thenCompose(
+            origin ->
+                NodeRestorer.openDirectory(archive, target, origin, "the standby " + standbyName))
+        .thenCompose(
+            opened -> {
+              restorer = opened;
+              return Steps.repeatWhile(
+                  () -> promotedCluster == null,
+                  () -> pollArchive().exceptionallyCompose(this::delayRetry));
+            })
+        .thenApply(unused -> requireNonNull(promotedCluster));
+  }
+
+  /**
+   * A directory that is filled after the promotion could replace one that has served since. Its
+   * cluster would then have lost that work without declaring it.
+   */
+  private Origin registerNode(Archive blocking) throws IOException {
+    Origin origin = new Catalog(blocking).findPoint(Instant.MAX).origin();
+    if (!target.disk().exists(RestoreInProgress.FILE.path())) {
+      if (blocking.findPromotion().isPresent()) {
+        throw new ArchiveException(
+            "A standby of this backup is already promoted. Start this node with `verdict server`, or use `verdict backup restore` for a new cluster");
+      }
+      blocking.registerStandbyNode(standbyName, target.nodeId());
+    }
+    return origin;
+  }
+
+  private CompletableFuture<Void> pollArchive() {
+    return archive
+        .submitCall(Archive::findPromotion)
+        .thenCompose(
+            promotion ->
+                promotion.isPresent() ? completePromotion(promotion.get()) : followPoints());
+  }
+
+  private CompletableFuture<Void> followPoints() {
+    boolean isListingDue = target.loop().getMonotonicNanos() >= nextListingNanos;
+    Manifest known = isListingDue ? null : newestPoint;
+    if (isListingDue) {
+      nextListingNanos = target.loop().getMonotonicNanos() + LISTING_INTERVAL_NANOS;
+    }
+
+    return archive
+        .submitCall(
+            blocking ->
+                known == null
+                    ? new Catalog(blocking).findPoint(Instant.MAX)
+                    : new Catalog(blocking).findLastPoint(known))
+        .thenCompose(
+            point ->
+                newestPoint != null && point.id().equals(newestPoint.id())
+                    ? Steps.completeAfter(target.loop(), POLL_NANOS)
+                    : archive
+                        .submitCall(blocking -> new Catalog(blocking).findPreviousPoint(point))
+                        .thenCompose(
+                            previous ->
+                                previous
+                                    .filter(earlier -> !metadata.isBeyond(earlier))
+                                    .map(this::applyPoint)
+                                    .orElseGet(Steps::completeNow))
+                        .thenRun(() -> newestPoint = point));
+  }
+
+  private CompletableFuture<Void> applyPoint(Manifest point) {
+    return metadata
+        .readCluster(point, /* isLossless= */ false)
+        .thenCompose(requireNonNull(restorer)::followCluster)
+        .thenRun(() -> listener.onApplied(point));
+  }
+
+  private CompletableFuture<Void> completePromotion(Promotion promotion) {
+    if (!promotion.standbyName().equals(standbyName)) {
+      return CompletableFuture.failedFuture(
+          new ArchiveException(
+              "The standby %s was promoted, and not %s"
+                  .formatted(promotion.standbyName(), standbyName)));
+    }
+
+    return archive
+        .submitCall(blocking -> blocking.readManifest(promotion.point()))
+        .thenCompose(point -> metadata.readCluster(point, promotion.isLossless()))
+        .thenCompose(
+            cluster ->
+                requireNonNull(restorer)
+                    .completeDirectory(cluster)
+                    .thenRun(() -> promotedCluster = cluster));
+  }
+
+  private CompletableFuture<Void> delayRetry(Throwable failure) {
+    Throwable cause = Steps.getCause(failure);
+    if (!(cause instanceof IOException)
+        || cause instanceof ArchiveException
+        || cause instanceof Disk.DiskFullException) {
+      return CompletableFuture.failedFuture(cause);
+    }
+
+    listener.onFailure("The store has failed: " + cause);
+    return Steps.completeAfter(target.loop(), POLL_NANOS);
+  }
+}
