@@ -251,7 +251,7 @@ record LocalCluster(List<LocalNode> nodes) {
             Setting.HTTP_LISTENER,
             followsHttpPorts ? "" : "127.0.0.1:" + (firstHttpPort + nodeId - 1),
             Setting.BROKER_RACK,
-            isController ? "" : "rack-" + nodeId % RACK_COUNT)
+            "rack-" + (isController ? nodeId - 1 : nodeId) % RACK_COUNT)
         .forEach((setting, value) -> settings.put(setting.getKey(), value));
     if (!isController) {
       // The broker's other threads run on the processors that the other nodes leave idle.

@@ -46,7 +46,7 @@ final class OutcomeClients {
   final VerdictAdmin admin;
   private final Scenario scenario;
   private final SimulatedProcess process;
-  private final EventLoop loop;
+  final EventLoop loop;
 
   OutcomeClients(Scenario scenario) {
     this.scenario = scenario;

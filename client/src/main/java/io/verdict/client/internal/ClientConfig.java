@@ -40,6 +40,7 @@ public final class ClientConfig {
   static {
     defineProperty("bootstrap.servers", ConfigDef.Type.LIST, ConfigDef.NO_DEFAULT_VALUE, null);
     defineProperty("client.id", ConfigDef.Type.STRING, "verdict-client", null);
+    defineProperty("client.rack", ConfigDef.Type.STRING, "", null);
     defineProperty("default.api.timeout.ms", ConfigDef.Type.INT, 30_000, atLeast(1));
     defineProperty("retry.backoff.ms", ConfigDef.Type.INT, 10, between(1, 1_000));
     defineProperty("retry.backoff.max.ms", ConfigDef.Type.INT, 200, between(1, 1_000));

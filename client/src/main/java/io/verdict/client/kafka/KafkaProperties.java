@@ -22,6 +22,7 @@ public final class KafkaProperties {
       Set.of("bootstrap.servers", "client.id", "security.protocol");
   private static final Set<String> PRODUCER_NAMES =
       Set.of(
+          "client.rack",
           "transactional.id",
           "transaction.timeout.ms",
           "buffer.memory",

@@ -57,9 +57,11 @@ final class AdminValidator {
   }
 
   private final ClusterMetadata metadata;
+  private final RackPreference rackPreference;
   private final Supplier<UUID> createTopicId;
 
-  AdminValidator(ClusterMetadata metadata, Supplier<UUID> createTopicId) {
+  AdminValidator(ClusterMetadata metadata, RackPreference rackPreference, Supplier<UUID> createTopicId) {
+    this.rackPreference = rackPreference;
     this.metadata = metadata;
     this.createTopicId = createTopicId;
   }
@@ -191,7 +193,8 @@ final class AdminValidator {
               .map(broker -> new ReplicaId(broker.nodeId(), broker.directoryId()))
               .toList();
       partitions.setReplicas(groupId, nodeIds, nodeIds, voters);
-      partitions.setLeader(groupId, nodeIds[0], replicas.get(0).incarnationId(), leaderEpoch);
+      BrokerMetadata leader = replicas.get(rackPreference.selectLeaderIndex(metadata, nodeIds));
+      partitions.setLeader(groupId, leader.nodeId(), leader.incarnationId(), leaderEpoch);
       groupId++;
     }
     for (BrokerMetadata broker : brokers) {

@@ -15,12 +15,16 @@ public record ControllerConfig(
     Duration preferredLeaderDelay,
     int maxConcurrentReassignments,
     int maxClusterVersion,
-    int minBalancedWriteRate) {
+    int minBalancedWriteRate, RackPreference rackPreference) {
   public static final ControllerConfig DEFAULT =
-      new ControllerConfig(Duration.ofSeconds(30), 4, Versions.LATEST, 1_000);
+      new ControllerConfig(Duration.ofSeconds(30), 4, Versions.LATEST, 1_000, RackPreference.NONE);
 
   public ControllerConfig withSettings(int version, int writeRate) {
     return new ControllerConfig(
-        preferredLeaderDelay, maxConcurrentReassignments, version, writeRate);
+        preferredLeaderDelay, maxConcurrentReassignments, version, writeRate, rackPreference);
+  }
+
+  public ControllerConfig withRackPreference(RackPreference preference) {
+    return new ControllerConfig(preferredLeaderDelay, maxConcurrentReassignments, maxClusterVersion, minBalancedWriteRate, preference);
   }
 }

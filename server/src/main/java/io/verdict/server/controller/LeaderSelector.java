@@ -63,6 +63,7 @@ final class LeaderSelector {
   private final BrokerLiveness liveness;
   private final PartitionStates states;
   private final PartitionTraffic traffic;
+  private final RackPreference rackPreference;
   private final long preferredLeaderDelayNanos;
   private final long stabilizationNanos;
   private final long quorumTimeoutNanos;
@@ -89,6 +90,7 @@ final class LeaderSelector {
     this.liveness = liveness;
     this.states = states;
     this.traffic = traffic;
+    rackPreference = config.rackPreference();
     stabilizationNanos = timing.getStabilizationNanos();
     quorumTimeoutNanos = timing.getQuorumTimeoutNanos();
     preferredLeaderDelayNanos = config.preferredLeaderDelay().toNanos();
@@ -141,10 +143,15 @@ final class LeaderSelector {
     meanEntriesPerSecond = traffic.getTotalRate() / Math.max(1, metadata.getPartitions().size());
     for (PartitionMetadata partition : metadata.getPartitions()) {
       leaderCounts.incrementAndGet(partition.leaderId());
-      preferredCounts.incrementAndGet(partition.targetNodeIds()[0]);
+      preferredCounts.incrementAndGet(getPreferredId(partition));
       leaderWeights.addAndGet(partition.leaderId(), getWeight(partition));
-      preferredWeights.addAndGet(partition.targetNodeIds()[0], getWeight(partition));
+      preferredWeights.addAndGet(getPreferredId(partition), getWeight(partition));
     }
+  }
+
+  private int getPreferredId(PartitionMetadata partition) {
+    int[] nodeIds = partition.targetNodeIds();
+    return nodeIds[rackPreference.selectLeaderIndex(metadata, nodeIds)];
   }
 
   /** Returns for how many average partitions the traffic of {@code partition} counts. */
@@ -252,7 +259,8 @@ final class LeaderSelector {
   private @Nullable Appointment findPlannedMove(
       PartitionMetadata partition, PartitionReport report) {
     int[] targetNodeIds = partition.targetNodeIds();
-    if (partition.leaderId() == targetNodeIds[0]) {
+    int preferredId = getPreferredId(partition);
+    if (partition.leaderId() == preferredId) {
       return null;
     }
     boolean leaderIsLeaving = !NodeIds.contains(targetNodeIds, partition.leaderId());
@@ -262,8 +270,8 @@ final class LeaderSelector {
       return null;
     }
     boolean isUrgent = leaderIsLeaving || isOverloaded(partition.leaderId());
-    for (int index = 0; index < (leaderIsLeaving ? targetNodeIds.length : 1); index++) {
-      int nodeId = targetNodeIds[index];
+    int[] preferredIds = {preferredId};
+    for (int nodeId : leaderIsLeaving ? NodeIds.createUnion(preferredIds, targetNodeIds) : preferredIds) {
       BrokerSession broker = liveness.getUpSession(nodeId);
       if (broker != null
           && liveness.isHealthyFor(
@@ -316,6 +324,7 @@ final class LeaderSelector {
             .thenComparing(broker -> broker.identity.nodeId() == partition.leaderId())
             .thenComparing(
                 broker -> NodeIds.contains(partition.targetNodeIds(), broker.identity.nodeId()))
+            .thenComparingInt(broker -> rackPreference.getPriority(broker.heartbeat.rack()))
             .thenComparing(broker -> isWarmEnough(broker, partition))
             .thenComparingLong(broker -> -leaderWeights.get(broker.identity.nodeId()));
     BrokerSession best = null;

@@ -122,7 +122,7 @@ final class MetadataLeader {
     conflicts = new AdminConflicts(state.getLastRequestVersion());
     adminValidator =
         new AdminValidator(
-            image, () -> TimestampedIds.createId(loop.getWallClockMillis(), loop.getRandom()));
+            image, config.rackPreference(), () -> TimestampedIds.createId(loop.getWallClockMillis(), loop.getRandom()));
     if (state.isRecovering()) {
       LOG.error(INCOMPLETE_RECOVERY_ERROR);
     }

@@ -52,7 +52,7 @@ final class TrafficBalancer {
 
   /** Must be called periodically, since an imbalance counts only once it has lasted. */
   List<Change> planChanges() {
-    Long2LongCounterMap rates = traffic.sumRates(TrafficBalancer::getPreferredId);
+    Long2LongCounterMap rates = traffic.sumRates(this::getPreferredId);
     long nowNanos = clock.getActiveNanos();
     updateImbalances(rates, nowNanos);
     PartitionChanges changes = new PartitionChanges();
@@ -127,6 +127,7 @@ final class TrafficBalancer {
   private int findLeastLoadedId(PartitionMetadata partition, Long2LongCounterMap rates) {
     return Arrays.stream(partition.targetNodeIds())
         .filter(nodeId -> !partition.isReassigning() && acceptsLeaderships(nodeId))
+        .filter(nodeId -> getPriority(nodeId) == getPriority(getPreferredId(partition)))
         .boxed()
         .min(Comparator.comparingLong(nodeId -> rates.get(nodeId)))
         .orElse(getPreferredId(partition));
@@ -137,7 +138,12 @@ final class TrafficBalancer {
     return broker != null && !broker.draining() && liveness.isHealthyFor(nodeId, 0);
   }
 
-  private static int getPreferredId(PartitionMetadata partition) {
-    return partition.targetNodeIds()[0];
+  private int getPriority(int nodeId) {
+    return config.rackPreference().getPriority(metadata, nodeId);
+  }
+
+  private int getPreferredId(PartitionMetadata partition) {
+    int[] nodeIds = partition.targetNodeIds();
+    return nodeIds[config.rackPreference().selectLeaderIndex(metadata, nodeIds)];
   }
 }

@@ -59,6 +59,9 @@ public final class HttpSettings {
         config.controllers().stream()
             .map(controller -> controller.address().toString())
             .collect(Collectors.joining(",")));
+    if (config.rack() != null) {
+      clientProperties.put("client.rack", config.rack());
+    }
     clientProperties.put("default.api.timeout.ms", API_TIMEOUT_MILLIS);
 
     ObservedNode observed =

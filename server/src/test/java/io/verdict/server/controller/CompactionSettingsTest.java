@@ -57,7 +57,7 @@ class CompactionSettingsTest {
                 new MetadataDelta.SetTopic(
                     new TopicMetadata(new UUID(1, 1), name, new int[0], Map.of())))));
     List<MetadataDelta.Change> changes =
-        new AdminValidator(metadata, UUID::randomUUID)
+        new AdminValidator(metadata, RackPreference.NONE, UUID::randomUUID)
             .createChanges(new ConfigureTopic(name, Map.of(key, value), List.of()));
     return ((MetadataDelta.SetTopic) changes.get(0)).topic().configs();
   }

@@ -47,6 +47,9 @@ final class GatewayPool {
   /** A connection lasts one to three times this, so that returned brokers get their share. */
   private static final long MIN_LIFETIME_NANOS = SECONDS.toNanos(60);
 
+  /** Replaces that for a broker outside the client's rack, so that the client soon returns. */
+  private static final long MIN_REMOTE_LIFETIME_NANOS = SECONDS.toNanos(5);
+
   /** What the pool needs from, and reports to, its owner. */
   interface Owner {
     @Nullable ClusterDescription getDescription();
@@ -67,6 +70,10 @@ final class GatewayPool {
 
   private final EventLoop loop;
   private final List<Address> bootstrapAddresses;
+
+  /** Empty if the client names none. */
+  private final String rack;
+
   private final Owner owner;
   private final PathComparisons comparisons;
   private final List<Link> attempts = new ArrayList<>();
@@ -81,7 +88,8 @@ final class GatewayPool {
   private int nextFallbackIndex;
   private boolean isPoolClosed;
 
-  GatewayPool(EventLoop loop, List<Address> bootstrapAddresses, Owner owner) {
+  GatewayPool(EventLoop loop, List<Address> bootstrapAddresses, String rack, Owner owner) {
+    this.rack = rack;
     this.loop = loop;
     this.bootstrapAddresses = bootstrapAddresses;
     this.owner = owner;
@@ -228,14 +236,27 @@ final class GatewayPool {
             && owner.getMetadata().getVersion() > 0;
     BrokerMetadata broker = drawBroker();
     if (broker != null && (isServed || attemptCount % 2 == 0)) {
-      startAttempt(
-          broker.address(), loop.getRandom().nextLong(MIN_LIFETIME_NANOS, 3 * MIN_LIFETIME_NANOS));
+      startAttempt(broker.address(), drawLifetimeNanos(broker));
     } else if (!isServed) {
       startFallbackAttempt(broker != null);
     } else if (standby != null && active != null && active.isPreferred()) {
       standby.closeLink();
       standby = null;
     }
+  }
+
+  private long drawLifetimeNanos(BrokerMetadata broker) {
+    long localCount = owner.getMetadata().getBrokers().stream().filter(this::isLocal).count();
+    if (localCount == 1 && isLocal(broker)) {
+      // Its successor would be in another rack.
+      return Long.MAX_VALUE / 2;
+    }
+    long minNanos = localCount == 0 || isLocal(broker) ? MIN_LIFETIME_NANOS : MIN_REMOTE_LIFETIME_NANOS;
+    return loop.getRandom().nextLong(minNanos, 3 * minNanos);
+  }
+
+  private boolean isLocal(BrokerMetadata broker) {
+    return rack.equals(broker.rack());
   }
 
   /** Without any gateway, the backoff starts only once every bootstrap server has an attempt. */
@@ -247,7 +268,10 @@ final class GatewayPool {
         : responseNanos << (attempts.size() - serverCount);
   }
 
-  /** Returns a broker in service that is not in use, on another rack if possible, or null. */
+  /**
+   * Returns a broker in service that is not in use, or null. If possible, it is in the client's
+   * rack, or else not in the active gateway's.
+   */
   private @Nullable BrokerMetadata drawBroker() {
     ClusterMetadata metadata = owner.getMetadata();
     List<BrokerMetadata> candidates = new ArrayList<>(metadata.getBrokers());
@@ -258,8 +282,12 @@ final class GatewayPool {
                 || attempts.stream().anyMatch(attempt -> attempt.address.equals(broker.address())));
     BrokerMetadata current =
         active != null && active.isPreferred() ? metadata.getBroker(active.nodeId) : null;
-    if (current != null) {
-      candidates.remove(current);
+    candidates.remove(current);
+    // The local brokers may be unreachable before the metadata shows it.
+    boolean hasLocalFailures = standby == null && attemptCount >= 2;
+    if (!hasLocalFailures && candidates.stream().anyMatch(this::isLocal)) {
+      candidates.removeIf(broker -> !isLocal(broker));
+    } else if (current != null) {
       Predicate<BrokerMetadata> sharesRack =
           broker -> Objects.equals(broker.rack(), current.rack());
       if (!candidates.stream().allMatch(sharesRack)) {
