@@ -94,7 +94,8 @@ record ClusterPlan(
         context.drawDuration(2_000, 30_000),
         context.random.nextInt(1, 5),
         defaults.maxClusterVersion(),
-        /* minBalancedWriteRate= */ 1, defaults.rackPreference());
+        /* minBalancedWriteRate= */ 1,
+        defaults.rackPreference());
   }
 
   private static CoordinatorConfig drawCoordinatorConfig(RunContext context) {

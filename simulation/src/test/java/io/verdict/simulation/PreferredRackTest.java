@@ -53,7 +53,9 @@ class PreferredRackTest {
   void commitsInTwoRoundTripsThroughSeveralGatewayLifetimes() {
     VerdictProducer<String, String> producer = openLocalProducer();
     scenario.runFor(ofSeconds(45));
-    assertThat(Set.copyOf(listShardLeaders())).hasSize(2).allMatch(node -> "rack1".equals(node.config.rack()));
+    assertThat(Set.copyOf(listShardLeaders()))
+        .hasSize(2)
+        .allMatch(node -> "rack1".equals(node.config.rack()));
     measureCommit(producer);
     gatewayRacks.clear();
 
@@ -94,7 +96,11 @@ class PreferredRackTest {
   private static ClusterPlan createPlan() {
     ComponentConfigs defaults = ClusterPlan.createDefault(5, 6, 4).components();
     return new ClusterPlan(
-        5, 6, 0, 3, 4,
+        5,
+        6,
+        0,
+        3,
+        4,
         new ComponentConfigs(
             defaults.storage(),
             defaults.raft(),
@@ -108,7 +114,8 @@ class PreferredRackTest {
     config.put("client.rack", "rack1");
     config.put("max.leader.connections", 0);
     return clients.waitFor(
-        VerdictProducer.openAsync(config, new StringSerializer(), new StringSerializer(), clients.loop));
+        VerdictProducer.openAsync(
+            config, new StringSerializer(), new StringSerializer(), clients.loop));
   }
 
   private Duration measureCommit(VerdictProducer<String, String> producer) {

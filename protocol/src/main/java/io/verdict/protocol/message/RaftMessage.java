@@ -299,6 +299,7 @@ public sealed interface RaftMessage extends Message.NodeOnly {
    * @param isCold whether the sender has just restarted, so a leader's code is not compiled
    * @param queueDelayNanos how long the events of the group's loop wait
    * @param utilizationPerMille the thousandths of a core that all the sender's loops use
+   * @param leaderPriority higher for a sender whose rack is preferred
    */
   @Tag(20)
   record HealthReport(
@@ -309,7 +310,8 @@ public sealed interface RaftMessage extends Message.NodeOnly {
       @Nullable Impairment stall,
       boolean isCold,
       @TaggedField(0) long queueDelayNanos,
-      @TaggedField(1) int utilizationPerMille)
+      @TaggedField(1) int utilizationPerMille,
+      @TaggedField(2) int leaderPriority)
       implements RaftMessage, GroupMessage {
     /** A report is valid in any term, and starts none. */
     @Override

@@ -60,7 +60,8 @@ final class AdminValidator {
   private final RackPreference rackPreference;
   private final Supplier<UUID> createTopicId;
 
-  AdminValidator(ClusterMetadata metadata, RackPreference rackPreference, Supplier<UUID> createTopicId) {
+  AdminValidator(
+      ClusterMetadata metadata, RackPreference rackPreference, Supplier<UUID> createTopicId) {
     this.rackPreference = rackPreference;
     this.metadata = metadata;
     this.createTopicId = createTopicId;

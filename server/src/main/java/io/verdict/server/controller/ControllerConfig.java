@@ -15,7 +15,8 @@ public record ControllerConfig(
     Duration preferredLeaderDelay,
     int maxConcurrentReassignments,
     int maxClusterVersion,
-    int minBalancedWriteRate, RackPreference rackPreference) {
+    int minBalancedWriteRate,
+    RackPreference rackPreference) {
   public static final ControllerConfig DEFAULT =
       new ControllerConfig(Duration.ofSeconds(30), 4, Versions.LATEST, 1_000, RackPreference.NONE);
 
@@ -25,6 +26,11 @@ public record ControllerConfig(
   }
 
   public ControllerConfig withRackPreference(RackPreference preference) {
-    return new ControllerConfig(preferredLeaderDelay, maxConcurrentReassignments, maxClusterVersion, minBalancedWriteRate, preference);
+    return new ControllerConfig(
+        preferredLeaderDelay,
+        maxConcurrentReassignments,
+        maxClusterVersion,
+        minBalancedWriteRate,
+        preference);
   }
 }

@@ -271,7 +271,8 @@ final class LeaderSelector {
     }
     boolean isUrgent = leaderIsLeaving || isOverloaded(partition.leaderId());
     int[] preferredIds = {preferredId};
-    for (int nodeId : leaderIsLeaving ? NodeIds.createUnion(preferredIds, targetNodeIds) : preferredIds) {
+    for (int nodeId :
+        leaderIsLeaving ? NodeIds.createUnion(preferredIds, targetNodeIds) : preferredIds) {
       BrokerSession broker = liveness.getUpSession(nodeId);
       if (broker != null
           && liveness.isHealthyFor(

@@ -122,7 +122,9 @@ final class MetadataLeader {
     conflicts = new AdminConflicts(state.getLastRequestVersion());
     adminValidator =
         new AdminValidator(
-            image, config.rackPreference(), () -> TimestampedIds.createId(loop.getWallClockMillis(), loop.getRandom()));
+            image,
+            config.rackPreference(),
+            () -> TimestampedIds.createId(loop.getWallClockMillis(), loop.getRandom()));
     if (state.isRecovering()) {
       LOG.error(INCOMPLETE_RECOVERY_ERROR);
     }

@@ -1,9 +1,9 @@
 package io.verdict.server.node;
 
 import com.google.common.base.Splitter;
-import io.verdict.server.controller.RackPreference;
 import io.verdict.protocol.net.Versions;
 import io.verdict.server.controller.ControllerConfig;
+import io.verdict.server.controller.RackPreference;
 import io.verdict.server.coordinator.CoordinatorConfig;
 import io.verdict.server.partition.BrokerConfig;
 import io.verdict.server.raft.RaftConfig;
@@ -56,7 +56,12 @@ public record ComponentConfigs(
             .withCatchUpRate(settings.getLong(Setting.CATCH_UP_RATE_MIB, 1, 1 << 20) << 20),
         DEFAULT
             .controller()
-            .withRackPreference(new RackPreference(Splitter.on(',').trimResults().omitEmptyStrings().splitToList(settings.getText(Setting.LEADER_PREFERRED_RACKS))))
+            .withRackPreference(
+                new RackPreference(
+                    Splitter.on(',')
+                        .trimResults()
+                        .omitEmptyStrings()
+                        .splitToList(settings.getText(Setting.LEADER_PREFERRED_RACKS))))
             .withSettings(
                 settings.getInteger(Setting.CLUSTER_VERSION_MAX, Versions.OLDEST, Versions.LATEST),
                 settings.getInteger(Setting.LEADER_BALANCE_MIN_WRITE_RATE, 1, Integer.MAX_VALUE)),

@@ -326,6 +326,7 @@ public final class Node {
             servingLoops.getNow(List.of()).stream()
                 .mapToDouble(other -> other.context().load().getUtilization())
                 .sum());
+    raft.setLeaderPriority(components.controller().rackPreference().getPriority(config.rack()));
     raft.setTargetAgreement(new ControllerAgreement(context)::hasSameControllers);
     Controller controller = null;
     Coordinator coordinator = null;

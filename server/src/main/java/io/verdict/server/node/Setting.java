@@ -41,7 +41,9 @@ public enum Setting {
   ALLOW_UNAUTHENTICATED(
       "false",
       "Permits a `listener` or `http.listener` beyond loopback without authentication, which gives full control to anyone who can reach it."),
-  BROKER_RACK("", "This node's rack, zone or region. A partition's replicas are placed on different racks."),
+  BROKER_RACK(
+      "",
+      "This node's rack, zone or region. A partition's replicas are placed on different racks."),
   LEADER_PREFERRED_RACKS(
       "",
       "The racks whose nodes [should lead](operations.md#three-regions), best first, separated by commas. Give every controller the same value."),

@@ -6,6 +6,7 @@ import io.verdict.protocol.log.ReplicaId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -59,15 +60,25 @@ public record Membership(List<Member> voters, List<Integer> rejoiningNodeIds) {
   /**
    * Returns 0 for a group's preferred leader. Consecutive groups prefer consecutive nodes. Further
    * ranks alternate between both sides of that node, so that two failures burden two survivors.
+   * That holds among the voters of equal priority, which follow those of a higher one.
    */
-  public int getRank(int nodeId, int groupId) {
+  public int getRank(int nodeId, int groupId, IntUnaryOperator getPriority) {
     int voterIndex = findVoterIndex(nodeId);
-    int voterCount = voters.size();
     if (voterIndex < 0) {
-      return voterCount;
+      return voters.size();
     }
-    int distance = Math.floorMod(voterIndex - groupId, voterCount);
-    return Math.max(0, Math.min(2 * distance - 1, 2 * (voterCount - distance)));
+    int priority = getPriority.applyAsInt(nodeId);
+    int higherCount = 0;
+    int equalCount = 0;
+    int equalIndex = 0;
+    for (int index = 0; index < voters.size(); index++) {
+      int otherPriority = getPriority.applyAsInt(voters.get(index).nodeId());
+      higherCount += otherPriority > priority ? 1 : 0;
+      equalCount += otherPriority == priority ? 1 : 0;
+      equalIndex += otherPriority == priority && index < voterIndex ? 1 : 0;
+    }
+    int distance = Math.floorMod(equalIndex - groupId, equalCount);
+    return higherCount + Math.max(0, Math.min(2 * distance - 1, 2 * (equalCount - distance)));
   }
 
   public List<ReplicaId> getReplicaIds() {

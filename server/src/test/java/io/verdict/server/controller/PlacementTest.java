@@ -41,7 +41,8 @@ class PlacementTest {
 
   private void performOperation(AdminOperation operation) throws AdminValidator.Rejection {
     applyChanges(
-        new AdminValidator(image, RackPreference.NONE, () -> new UUID(1, image.getVersion())).createChanges(operation));
+        new AdminValidator(image, RackPreference.NONE, () -> new UUID(1, image.getVersion()))
+            .createChanges(operation));
   }
 
   private void addBrokers(int count, int rackCount) {

@@ -27,7 +27,9 @@ class UnlocatedGroupsTest {
                 new SetTopic(new TopicMetadata(topicId, "orders", new int[] {1002}, Map.of())),
                 new SetUnlocatedGroups(List.of(1000, 1005)))));
 
-    assertThat(new AdminValidator(metadata, RackPreference.NONE, () -> topicId).createChanges(new DeleteTopic("orders")))
+    assertThat(
+            new AdminValidator(metadata, RackPreference.NONE, () -> topicId)
+                .createChanges(new DeleteTopic("orders")))
         .containsExactly(
             new RemoveTopic(topicId), new SetUnlocatedGroups(List.of(1000, 1002, 1003, 1005)));
   }

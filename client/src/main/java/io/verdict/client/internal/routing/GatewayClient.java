@@ -94,7 +94,9 @@ public final class GatewayClient implements GatewayPool.Owner {
         new RetryScheduler(loop, follower.getImage()::getTiming, config.createBackoff(RESEND_RATE));
     retries.setTransferTime(this::getTransferNanos);
     runWitness = new RunWitness(loop, follower::getImage);
-    pool = new GatewayPool(runWitness, config.getBootstrapAddresses(), config.getString("client.rack"), this);
+    pool =
+        new GatewayPool(
+            runWitness, config.getBootstrapAddresses(), config.getString("client.rack"), this);
     timer = loop.scheduleRepeating(getTiming().getGatewayCheckNanos(), this::checkGateways);
     pool.checkGateways();
   }

@@ -251,7 +251,8 @@ final class GatewayPool {
       // Its successor would be in another rack.
       return Long.MAX_VALUE / 2;
     }
-    long minNanos = localCount == 0 || isLocal(broker) ? MIN_LIFETIME_NANOS : MIN_REMOTE_LIFETIME_NANOS;
+    long minNanos =
+        localCount == 0 || isLocal(broker) ? MIN_LIFETIME_NANOS : MIN_REMOTE_LIFETIME_NANOS;
     return loop.getRandom().nextLong(minNanos, 3 * minNanos);
   }
 

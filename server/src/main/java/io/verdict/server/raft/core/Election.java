@@ -86,7 +86,7 @@ final class Election implements LeaderSelection {
     updateStagger();
     long delayNanos =
         replica.getTerm() == 0 ? timing.getFoundingDelayNanos() : health.getTimeoutNanos(NO_NODE);
-    setCampaignDelay(getRank(host.getNodeId()) == 0 ? 0 : delayNanos);
+    setCampaignDelay(health.getRank(host.getNodeId()) == 0 ? 0 : delayNanos);
     host.getPeerMonitor().addListener(this::runHeartbeatRound);
   }
 
@@ -96,10 +96,6 @@ final class Election implements LeaderSelection {
 
   HandoverPolicy getHandoverPolicy() {
     return handoverPolicy;
-  }
-
-  private int getRank(int nodeId) {
-    return log.getMembership().getRank(nodeId, replica.getGroupId());
   }
 
   /** Candidates start in the successors' order, without gaps for nodes that cannot succeed. */

@@ -204,6 +204,6 @@ final class HandoverPolicy {
   }
 
   private int getRank(int nodeId) {
-    return log.getMembership().getRank(nodeId, replica.getGroupId());
+    return health.getRank(nodeId);
   }
 }

@@ -77,6 +77,7 @@ public final class RaftHost implements ReplicaHost, HealthContext {
   private final ArrayDeque<SyncWaiter> syncWaiters = new ArrayDeque<>();
   private final Runnable flushTask = this::flushReplicas;
   private LongSupplier otherLoopStallSource = () -> 0;
+  private int leaderPriority;
   private DoubleSupplier nodeUtilizationSource = () -> 0;
   private IntPredicate targetAgreement = nodeId -> true;
   private @Nullable LossMeter lossMeter;
@@ -208,6 +209,15 @@ public final class RaftHost implements ReplicaHost, HealthContext {
       }
     }
     return List.copyOf(impairments.values());
+  }
+
+  public void setLeaderPriority(int priority) {
+    leaderPriority = priority;
+  }
+
+  @Override
+  public int getLeaderPriority() {
+    return leaderPriority;
   }
 
   /** Sets the source of the time for which another event loop of this node has been stalled. */

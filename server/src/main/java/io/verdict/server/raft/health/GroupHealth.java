@@ -13,7 +13,6 @@ import io.verdict.server.liveness.HealthTable;
 import io.verdict.server.liveness.HealthTable.Symptom;
 import io.verdict.server.liveness.ProvenLoad;
 import io.verdict.server.raft.LogStore;
-import io.verdict.server.raft.Membership;
 import io.verdict.server.raft.StateMachine;
 import io.verdict.server.raft.context.LogContext;
 import io.verdict.server.raft.context.ReplicaContext;
@@ -58,6 +57,7 @@ public final class GroupHealth {
     long reportNanos;
     boolean isUnresponsive;
     boolean isBusy;
+    int leaderPriority;
 
     /** From the last report, which it outlives because it explains a silence. */
     long queueDelayNanos;
@@ -135,10 +135,22 @@ public final class GroupHealth {
 
   /** Orders node ids from the best successor to the worst, by evidence that all replicas share. */
   public Comparator<Integer> getSuccessorOrder() {
-    Membership membership = replica.getReplicaLog().getMembership();
     return Comparator.comparing((Integer nodeId) -> getImpairment(nodeId) != null)
         .thenComparing(this::isCold)
-        .thenComparing(nodeId -> membership.getRank(nodeId, replica.getGroupId()));
+        .thenComparing(this::getRank);
+  }
+
+  /** Returns 0 for the preferred leader. */
+  public int getRank(int nodeId) {
+    return replica
+        .getReplicaLog()
+        .getMembership()
+        .getRank(nodeId, replica.getGroupId(), this::getPriority);
+  }
+
+  private int getPriority(int nodeId) {
+    NodeState node = nodes.get(nodeId);
+    return node == null ? 0 : node.leaderPriority;
   }
 
   private boolean isCold(int nodeId) {
@@ -149,6 +161,7 @@ public final class GroupHealth {
   public void handleReport(int nodeId, HealthReport report) {
     NodeState node = getNode(nodeId);
     node.report = report;
+    node.leaderPriority = report.leaderPriority();
     node.queueDelayNanos = report.queueDelayNanos();
     node.reportNanos = host.getNowNanos();
   }
@@ -194,7 +207,8 @@ public final class GroupHealth {
             findOwnStall(),
             host.getNowNanos() < coldEndNanos,
             host.getLoad().getQueueDelayNanos(),
-            (int) (1_000 * host.getNodeUtilization()));
+            (int) (1_000 * host.getNodeUtilization()),
+            host.getLeaderPriority());
     handleReport(host.getNodeId(), report);
     for (int peerId : peerIds) {
       Connection connection = host.getOpenConnection(peerId, replica.getGroupId());

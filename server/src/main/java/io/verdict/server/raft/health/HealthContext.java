@@ -18,6 +18,9 @@ public interface HealthContext extends HostContext {
 
   LoopLoad getLoad();
 
+  /** Elected groups prefer the nodes with the highest. */
+  int getLeaderPriority();
+
   /** Returns the cores that all event loops of this node use. */
   double getNodeUtilization();
 }
