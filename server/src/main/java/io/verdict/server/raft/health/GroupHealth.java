@@ -35,7 +35,7 @@ public final class GroupHealth {
   private static final int ROUNDS_PER_REPORT = 3;
 
   private static final HealthReport NO_REPORT =
-      new HealthReport(0, Map.of(), 0, 0, null, false, 0, 0);
+      new HealthReport(0, Map.of(), 0, 0, null, false, 0, 0, 0);
 
   private final HealthContext host;
   private final ReplicaContext replica;
