@@ -13,8 +13,11 @@ at the time of its writing, so it may name classes that have since been renamed 
 
 - [Aborting a commit that waits for a straggler](decisions/abort-the-blocker.md)
 - [Appointed partition leaders](decisions/appointed-leaders.md)
+- [Claiming each record when its call starts](decisions/asynchronous-at-most-once-consumer.md)
 - [A consumer that charges once](decisions/at-most-once-consumer.md)
+- [Batched replication](decisions/batched-replication.md)
 - [Isolating the client's libraries](decisions/client-isolation.md)
+- [Commits have priority over bulk work](decisions/commit-priority.md)
 - [The commit protocol and the storage of outcomes](decisions/commit-protocol.md)
 - [Relaying commits through brokers](decisions/commit-relay.md)
 - [Compaction](decisions/compaction.md)
@@ -24,6 +27,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Event loop pacing](decisions/event-loop-pacing.md)
 - [Fault injection on real processes](decisions/fault-injection.md)
 - [Which cases after lost disks are outside the fault model](decisions/fault-model.md)
+- [Spacing the fsyncs](decisions/fsync-spacing.md)
 - [Who drives a commit](decisions/gateway.md)
 - [Audit, log positions, full disks and a review of the coordinator](decisions/hardening.md)
 - [One diagnosis for health, metrics, logs and the status page](decisions/health-diagnosis.md)
@@ -31,6 +35,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Commit over HTTP](decisions/http-commit.md)
 - [The HTTP service](decisions/http-service.md)
 - [The independent check](decisions/independent-check.md)
+- [Committing a database transaction with the records](decisions/jdbc-commit.md)
 - [Every KIP-848 join gets an unused epoch](decisions/join-epochs.md)
 - [Kafka's Producer interface on the native client](decisions/kafka-producer-interface.md)
 - [The Kafka protocol](decisions/kafka-protocol.md)
@@ -39,6 +44,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [The idempotency key store](decisions/key-store.md)
 - [Partition leadership follows service](decisions/leadership-follows-service.md)
 - [Routing around a failed link](decisions/link-routing.md)
+- [Load is not failure](decisions/load-is-not-failure.md)
 - [Memory budgets](decisions/memory-budgets.md)
 - [Native client](decisions/native-client.md)
 - [Recovery is offline](decisions/offline-recovery.md)
@@ -50,10 +56,13 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Splitting the flat packages](decisions/package-layout.md)
 - [Transactions inside a partition](decisions/partition-transactions.md)
 - [Placement, failover and metadata distribution](decisions/placement-and-failover.md)
+- [Leaders and gateways in a preferred rack](decisions/preferred-racks.md)
 - [Evidence of a quorum](decisions/quorum-evidence.md)
+- [Byte-rate quotas](decisions/quotas.md)
 - [When to resend](decisions/resends.md)
 - [Rollbacks of the whole cluster](decisions/rollbacks.md)
 - [Security and hostile input](decisions/security.md)
+- [Sequence state follows the traffic](decisions/sequence-expiration.md)
 - [One WAL per node, segments per group](decisions/shared-wal.md)
 - [Costs in the simulator](decisions/simulator-costs.md)
 - [A slow transaction delays only itself](decisions/slow-transactions.md)
@@ -64,6 +73,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Tagged optional fields](decisions/tagged-fields.md)
 - [The timing model and the cluster version](decisions/timing-model.md)
 - [Why checkouts still waited for earlier transactions](decisions/waiting-for-earlier-transactions.md)
+- [A node compiles its code on a scratch cluster](decisions/warm-up.md)
 - [Wire codec](decisions/wire-codec.md)
 
 ## Experiments
