@@ -102,7 +102,8 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     assertThat(errors)
         .filteredOn(error -> error != Errors.NONE)
         .isSubsetOf(Errors.COORDINATOR_LOAD_IN_PROGRESS)
-        .hasSizeLessThanOrEqualTo(maxErrorCount);
+        .hasSizeLessThanOrEqualTo(maxErrorCount)
+        .isSubsetOf(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     assertThat(fetchOffset(other)).isEqualTo(100);
   }
 
