@@ -35,7 +35,7 @@ Simulated, one seed each. The failovers have 5 controllers, 15 brokers, 1,200 ch
 | Paused broker in the storm, until its partitions serve; six faults | 555 to 595 ms, and 765 ms with an fsync stall | 480 to 505 ms, and 755 ms |
 | `overload_200`: elections in seconds 5 to 12 | 15 | 3 |
 
-The second row also includes the batched votes, so it does not isolate this change.
+The second row also includes the batched votes, so it does not isolate this change. With credits, and with a report in every round while a loop has a queue, there was no election.
 
 On the stand-in under `failures`, one run each, a paused broker was demoted after 516, 660, 699 and 598 ms before, and 798, 454, 390 and 351 ms after. There were 28 and 16 elections after the founding.
 Both runs were overloaded from their ramp on, which was too steep, so they say nothing about latency.
@@ -50,3 +50,4 @@ Both runs were overloaded from their ramp on, which was too steep, so they say n
 ## Not built
 
 The probes are still per pair of event loops, and `NodeLink`, the brokers' heartbeats and the gateways' polls are separate, so an idle cluster sends as many messages as before.
+Only a loop with producers sends fewer, because the answers to its polls replace its pings to the controllers.

@@ -95,10 +95,13 @@ class LoadSimulationTest {
   @Test
   @EnabledIfSystemProperty(named = "load.large", matches = "true", disabledReason = "5 CPU minutes")
   @ExpectedToFail(
-      value = "a busy controller is demoted as slow, and its successor becomes as busy",
+      value = "200 brokers do not carry 400,000 checkouts per second",
       withExceptions = MissedCriterionException.class)
   void electsNoLeaderUnderLoadOn200Brokers() {
-    checkPlan(LoadScenario.OVERLOAD_200.createPlan(), Criterion.ELECTION);
+    LoadResult result = LoadRunner.runPlan(LoadScenario.OVERLOAD_200.createPlan(), 1);
+
+    assertThat(result.hasFailed(Criterion.ELECTION)).as(result.formatSeconds()).isFalse();
+    checkResult(result, Criterion.FAILED_CHECKOUT);
   }
 
   private static LoadPlan createColdPlan() {
@@ -114,7 +117,10 @@ class LoadSimulationTest {
   }
 
   private static void checkPlan(LoadPlan plan, Criterion criterion) {
-    LoadResult result = LoadRunner.runPlan(plan, 1);
+    checkResult(LoadRunner.runPlan(plan, 1), criterion);
+  }
+
+  private static void checkResult(LoadResult result, Criterion criterion) {
     String report = result.formatSeconds() + result.formatSummary();
     assertThat(result.hasFailed(Criterion.SAFETY)).as(report).isFalse();
     if (result.hasFailed(criterion)) {

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.testkit.history.Event;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -64,6 +65,30 @@ class StockConsumerFailoverTest {
     rack.forEach(node -> scenario.network.isolateHost(node.getHost()));
 
     assertDeliveryAfter(ofMillis(600));
+  }
+
+  @Test
+  void readsAMovedPartitionWhileTheSuccessorsOtherPartitionsAreIdle() {
+    String topic = Topics.PERMANENT.get(0);
+    SimulatedProducer producer = scenario.openProducer();
+    scenario.network.setDelay(ofMillis(3), ofMillis(3));
+    scenario
+        .cluster
+        .findLeader(scenario.cluster.getMetadata().getTopic(topic).groupIds()[0])
+        .killProcess();
+    scenario.runFor(ofMillis(150));
+
+    scenario.startCheckout(
+        producer,
+        new CheckoutAttempt.Script(
+            Event.Api.TRANSACTION,
+            Event.Intent.COMMIT,
+            List.of(new CheckoutAttempt.Target(topic, 0)),
+            0,
+            Duration.ZERO));
+    scenario.runFor(ofMillis(150));
+
+    assertThat(recordCounts).containsOnly(PARTITION_COUNT + 1);
   }
 
   /** Writes one record to each partition after {@code delay}, which every consumer must get. */

@@ -1,6 +1,7 @@
 package io.verdict.protocol.routing;
 
 import io.verdict.protocol.message.ControllerMessage.Ping;
+import io.verdict.protocol.message.ControllerMessage.PollResponse;
 import io.verdict.protocol.message.ControllerMessage.Pong;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage.PositionReport;
@@ -210,6 +211,8 @@ final class NetworkPath {
       if (message instanceof Pong) {
         pongCount++;
         recordResponse();
+      } else if (message instanceof PollResponse) {
+        recordResponse(); // A loop that polls the controllers needs no ping beside that.
       }
       handler.onMessage(source, message);
     }

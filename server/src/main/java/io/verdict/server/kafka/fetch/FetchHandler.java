@@ -69,6 +69,9 @@ final class FetchHandler implements ApiHandler<FetchRequestData> {
         }
       }
     }
+    if (PositionValidation.getAttached(request).pollValidation()) {
+      data.setMaxWaitMs(0);
+    }
     session.startFetch(request, data, isFull);
   }
 

@@ -33,6 +33,7 @@ final class OffsetForLeaderEpochHandler implements ApiHandler<OffsetForLeaderEpo
 
   @Override
   public void handleRequest(KafkaRequest request, OffsetForLeaderEpochRequestData data) {
+    PositionValidation.getAttached(request).recordValidation();
     OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
     KafkaTables.reserveCapacity(response.topics(), data.topics().size());
     PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
