@@ -14,6 +14,7 @@ import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -108,6 +109,30 @@ class ClientWitnessTest {
     var outcome = new OutcomeClients(scenario).admin.resolveOutcomeAsync(handle);
     scenario.waitUntil(Duration.ofSeconds(30), outcome::isDone);
     assertThat(outcome.isCompletedExceptionally() || outcome.join() instanceof Committed).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "client-keeps-rolled-back-metadata: a silent connection counts as a source",
+      withExceptions = AssertionError.class)
+  void runningClientReplacesItsMetadataWhileAFormerConnectionSeemsOpen() {
+    ClusterCopy copies = ClusterCopy.copyNodes(scenario);
+    startNodes();
+    for (int number = 0; number < 20; number++) {
+      clients.waitFor(clients.admin.createTopicAsync("lost-" + number, 1, Map.of()));
+    }
+    // This controller stays down, and closes no connection.
+    SimulatedNode silent = cluster.controllers.get(0);
+    silent.losePower();
+    cluster.nodes.forEach(SimulatedNode::killProcess);
+    copies.replaceDisks(cluster.nodes);
+    cluster.nodes.stream()
+        .filter(node -> !node.equals(silent))
+        .forEach(SimulatedNode::startProcess);
+    scenario.runFor(Duration.ofSeconds(20));
+
+    assertThat(clients.waitFor(clients.admin.listTopicsAsync()))
+        .noneMatch(name -> name.startsWith("lost-"));
   }
 
   /** The scenario's own clients would be witnesses too. */
