@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
@@ -21,7 +23,7 @@ import org.HdrHistogram.Histogram;
 
 /**
  * Loads running controllers with the votes of keyed checkouts from synthetic brokers, and checks
- * that each commits once. scripts/measure-controllers runs it.
+ * that each commits. scripts/measure-controllers runs it.
  */
 public final class ControllerBenchmark {
   private static final int SHARD_COUNT = 5;
@@ -85,15 +87,18 @@ public final class ControllerBenchmark {
     }
     Histogram latencies = new Histogram(2);
     brokers.forEach(broker -> latencies.add(broker.getLatencyMicros()));
+    Multiset<String> events = TreeMultiset.create();
+    brokers.forEach(broker -> events.addAll(broker.getEvents()));
     System.out.printf(
-        "%d of %d committed, %d pushes; p50 %.1f ms, p99 %.1f ms; busiest controller %.2f cores; %.2f us each%n",
+        "%d of %d committed, %d pushes; p50 %.1f ms, p99 %.1f ms; busiest controller %.2f cores; %.2f us each; %s%n",
         countAnswers.get(),
         expectedCount,
         brokers.stream().mapToLong(SyntheticBroker::getPushCount).sum(),
         latencies.getValueAtPercentile(50) / 1e3,
         latencies.getValueAtPercentile(99) / 1e3,
         Arrays.stream(cpuNanos).max().orElseThrow() / 1e9 / measuredSeconds,
-        Arrays.stream(cpuNanos).sum() / 1e3 / measuredSeconds / rate);
+        Arrays.stream(cpuNanos).sum() / 1e3 / measuredSeconds / rate,
+        events);
     System.exit(countAnswers.get() == expectedCount ? 0 : 1);
   }
 

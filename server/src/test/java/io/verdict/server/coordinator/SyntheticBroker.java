@@ -3,6 +3,8 @@ package io.verdict.server.coordinator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.log.GroupIds;
@@ -11,6 +13,7 @@ import io.verdict.protocol.message.ControllerMessage.BrokerHeartbeat;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.message.CoordinatorMessage.StableCommit;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import io.verdict.protocol.message.GatewayMessage.ClientResponse;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
 import io.verdict.protocol.message.GatewayMessage.OutcomeBatch;
@@ -36,6 +39,7 @@ import io.verdict.server.runtime.PacedSender;
 import io.verdict.server.runtime.ShardPacketBudget;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -45,10 +49,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A registered broker that stores nothing. It sends its part of a {@link CheckoutSchedule} as
- * votes, and counts the outcomes. It resends nothing, so an election or a refusal fails the run.
+ * votes, and counts the outcomes. As a gateway, it resends all votes of an unanswered checkout.
  */
 final class SyntheticBroker {
   private static final int FIRST_NODE_ID = 100;
+  private static final long RESEND_NANOS = SECONDS.toNanos(1);
+  private static final int MAX_RESEND_COUNT = 2_000;
   private static final String TOPIC = "checkouts";
 
   private final int index;
@@ -59,8 +65,11 @@ final class SyntheticBroker {
   /** By part index, the next checkout in which this broker has that part. */
   private final long[] nextNumbers = new long[CheckoutSchedule.PART_COUNT];
 
+  /** By checkout number divided by the broker count, this gateway's answered checkouts. */
+  private final BitSet answered = new BitSet();
+
+  private final Multiset<String> events = TreeMultiset.create();
   private CheckoutSchedule schedule;
-  private long commitCount;
   private long pushCount;
 
   SyntheticBroker(ClusterDescription description, int index, int port) throws IOException {
@@ -135,6 +144,7 @@ final class SyntheticBroker {
           PacedSender<VoteRows> sender =
               new PacedSender<>(loop, VoteRows::new, connectionCount -> intervalNanos);
           loop.scheduleRepeating(Math.max(intervalNanos / 2, 250_000), () -> sendVotes(sender));
+          loop.scheduleRepeating(RESEND_NANOS, () -> resendVotes(sender));
         });
   }
 
@@ -142,15 +152,39 @@ final class SyntheticBroker {
     long endNumber = schedule.countCheckouts(System.nanoTime() - schedule.startNanos());
     for (int part = 0; part < nextNumbers.length; part++) {
       for (; nextNumbers[part] < endNumber; nextNumbers[part] += schedule.groupIds().length) {
-        WriteVote vote = createVote(nextNumbers[part], part);
-        int groupId = GroupIds.getShardGroupId(vote.transactionId().shard());
-        Connection connection = cluster.getConnection(cluster.getLeaderId(groupId), groupId);
-        if (connection != null && connection.supportsVersion(Versions.V4)) {
-          sender.openBatch(connection).addVote(vote);
-        } else if (connection != null) {
-          sender.sendMessage(connection, vote);
-        }
+        sendVote(sender, createVote(nextNumbers[part], part));
       }
+    }
+  }
+
+  private void resendVotes(PacedSender<VoteRows> sender) {
+    long endNumber =
+        schedule.countCheckouts(
+            Math.max(0, System.nanoTime() - schedule.startNanos() - RESEND_NANOS));
+    int brokerCount = schedule.groupIds().length;
+    int firstNumber =
+        Math.floorMod(index - schedule.getBrokerIndex(0, CheckoutSchedule.PART_COUNT), brokerCount);
+    int ordinal = -1;
+    for (int count = 0; count < MAX_RESEND_COUNT; count++) {
+      ordinal = answered.nextClearBit(ordinal + 1);
+      long number = (long) ordinal * brokerCount + firstNumber;
+      if (number >= endNumber) {
+        return;
+      }
+      events.add("resent");
+      for (int part = 0; part < CheckoutSchedule.PART_COUNT; part++) {
+        sendVote(sender, createVote(number, part));
+      }
+    }
+  }
+
+  private void sendVote(PacedSender<VoteRows> sender, WriteVote vote) {
+    int groupId = GroupIds.getShardGroupId(vote.transactionId().shard());
+    Connection connection = cluster.getConnection(cluster.getLeaderId(groupId), groupId);
+    if (connection != null && connection.supportsVersion(Versions.V4)) {
+      sender.openBatch(connection).addVote(vote);
+    } else if (connection != null) {
+      sender.sendMessage(connection, vote);
     }
   }
 
@@ -174,7 +208,7 @@ final class SyntheticBroker {
         new ReturnAddress(gatewayId, 0, number),
         Peer.ANONYMOUS,
         Versions.LATEST,
-        schedule.groupIds()[index]);
+        schedule.groupIds()[schedule.getBrokerIndex(number, partIndex)]);
   }
 
   private void handleMessage(Connection connection, Message message) {
@@ -183,14 +217,26 @@ final class SyntheticBroker {
       OutcomeRows.readCommits(batch, (number, writes, commit) -> countCommit(number));
     } else if (message instanceof PushOutcome push && push.committed()) {
       pushCount++;
-    } else if (message instanceof ClientResponse response
-        && MessageCodec.INSTANCE.decode(response.message()) instanceof StableCommit) {
-      countCommit(response.clientId());
+    } else if (message instanceof ClientResponse response) {
+      Message answer = MessageCodec.INSTANCE.decode(response.message());
+      if (answer instanceof StableCommit) {
+        countCommit(response.clientId());
+      } else if (answer instanceof TransactionStatus status) {
+        if (status.decision() != null && status.decision().isCommitted()) {
+          countCommit(response.clientId());
+        } else {
+          events.add(status.decision() == null ? status.error().name() : "aborted");
+        }
+      }
     }
   }
 
   private void countCommit(long number) {
-    commitCount++;
+    int ordinal = Math.toIntExact(number / schedule.groupIds().length);
+    if (answered.get(ordinal)) {
+      return;
+    }
+    answered.set(ordinal);
     long elapsedNanos = schedule.getElapsedNanos(number);
     if (elapsedNanos >= schedule.warmupNanos()) {
       latencyMicros.recordValue(
@@ -199,7 +245,12 @@ final class SyntheticBroker {
   }
 
   long getCommitCount() {
-    return callOnLoop(() -> commitCount);
+    return callOnLoop(answered::cardinality);
+  }
+
+  /** Returns the resends, and the other answers than commits. */
+  Multiset<String> getEvents() {
+    return callOnLoop(() -> TreeMultiset.create(events));
   }
 
   long getPushCount() {
