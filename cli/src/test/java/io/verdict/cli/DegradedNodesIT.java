@@ -2,10 +2,15 @@ package io.verdict.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import io.verdict.bench.fault.FaultSchedule;
 import io.verdict.bench.report.BenchmarkReport;
 import io.verdict.bench.report.FaultImpact;
+import io.verdict.client.VerdictAdmin;
+import io.verdict.client.VerdictProducer;
+import io.verdict.protocol.transaction.KeyState;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -31,7 +36,7 @@ class DegradedNodesIT {
           Maps.uniqueIndex(report.faults().impacts(), FaultImpact::name);
 
       assertThat(report.outcomes().failed()).isZero();
-      for (String name : List.of("late", "pauses", "reads")) {
+      for (String name : List.of("late", "pauses")) {
         assertThat(impacts.get(name).all().longestMillis()).as(name).isGreaterThan(300);
       }
       FaultImpact late = impacts.get("late");
@@ -40,6 +45,23 @@ class DegradedNodesIT {
           .isBetween(checkoutCount / 3, checkoutCount * 2 / 3);
       assertThat(impacts.get("restart").moves().partitionLeaderChangeCount()).isPositive();
       assertThat(fixture.readLog(4)).contains("Stopped");
+      assertThat(impacts.get("reads").all().checkoutCount()).isPositive();
+      assertThat(measureLookupDuringReadStall(fixture)).isGreaterThan(Duration.ofMillis(300));
+    }
+  }
+
+  /** A checkout has a new key, which needs no read, whereas a committed key does. */
+  private static Duration measureLookupDuringReadStall(FaultFixture fixture) {
+    try (VerdictAdmin admin = fixture.cluster().openAdmin();
+        VerdictProducer<String, String> producer = fixture.openProducer()) {
+      admin.createTopic("keys", 1, Map.of());
+      FaultFixture.commitKey(producer, "stored");
+      assertThat(admin.lookupKey("stored").state()).isEqualTo(KeyState.COMMITTED);
+      fixture.injectFault("read-stall target=controllers for=3s");
+
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      assertThat(admin.lookupKey("stored").state()).isEqualTo(KeyState.COMMITTED);
+      return stopwatch.elapsed();
     }
   }
 }
