@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.BrokerMessage.Write;
+import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.server.partition.write.SequenceRules;
+import io.verdict.server.wal.StorageConfig;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Large writes outside transactions yield to commits. All times are simulated. */
+/**
+ * Large writes outside transactions, and the copying for a new replica, yield to commits. All times
+ * are simulated.
+ */
 class CommitPriorityTest {
   private static final String LARGE_VALUE = "x".repeat(200_000);
 
@@ -64,6 +69,25 @@ class CommitPriorityTest {
     commitForMillis(100);
 
     assertThat(storedLabels).hasSizeBetween(17, 25);
+  }
+
+  @Test
+  void newReplicaIsCopiedAtThePacedRate() {
+    appendBatches(200, LARGE_VALUE, "bulk");
+    fixture.runForMillis(30_000);
+    // This cache holds few of those batches.
+    fixture.nodes.forEach(node -> node.storageConfig = StorageConfig.createForHeap(32 << 20));
+    fixture.restartAllNodes();
+    commitForMillis(200);
+    int[] nodeIds = {0, 1, 2, 3};
+    fixture.publishChanges(
+        new MetadataDelta.SetReplicas(
+            new int[] {BrokerFixture.GROUP_ID}, nodeIds, nodeIds, List.of()));
+
+    commitForMillis(600);
+    assertThat(fixture.nodes.get(3).findPartition().getLogEndOffset()).isBetween(20L, 80L);
+
+    fixture.runUntil(() -> fixture.getLeader().getReplica().getVoters().size() == 4);
   }
 
   private void appendBatches(int batchCount, String value, String label) {
