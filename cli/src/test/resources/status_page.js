@@ -31,6 +31,10 @@ async function checkPhoneLayout(page, link) {
     assert.ok((await value.boundingBox()).height < 45);
   }
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 375);
+  const table = await page.locator("#transactions").boundingBox();
+  assert.ok(table.x + table.width <= 375);
+  const [visible, text] = [await link.boundingBox(), await link.locator("bdi").boundingBox()];
+  assert.ok(text.x + text.width <= visible.x + visible.width + 1, "The handle's end is hidden");
 }
 
 async function checkHungNode(page, processId) {
@@ -63,17 +67,32 @@ const SCENARIOS = {
     await link.click();
     await page.locator("#result .badge", { hasText: "OPEN" }).waitFor();
     await page.locator("#transactions", { hasText: "transactional.id [stalled-service]" }).waitFor();
+    await page.locator("#problems", { hasText: "has held back readers" }).waitFor();
     await checkRedraw(page, link);
     await checkPhoneLayout(page, link);
 
     await searchOutcome(page, `${committedKey} `, committedKey);
     assert.equal(await page.textContent("#result .badge"), "COMMITTED");
+    await page.locator("#result", { hasText: /stalled-service.*orders-0 @ \d+/ }).waitFor();
+    await page.getByText("Show the records").click();
+    await page.locator("#result", { hasText: "key: value" }).waitFor();
     assert.equal(await page.locator("#result img").count(), 0);
     await searchOutcome(page, "unused-key", "NOT_FOUND");
     await searchOutcome(page, openHandle.slice(1), "damaged handle");
 
     await checkHungNode(page, Number(processId));
     assert.deepEqual(errors, []);
+  },
+
+  /** The controllers have no quorum, a partition is offline, and producers refuse their calls. */
+  async outage(browser) {
+    const page = await browser.newPage();
+    await page.goto(url);
+    await waitForHealth(page, "Outage");
+    await page.locator("#refusal-rate", { hasText: /^[1-9]/ }).waitFor();
+    await page.locator("#unknown-rate", { hasText: /^0$/ }).waitFor();
+    await page.locator("#oldest", { hasText: "unknown" }).waitFor();
+    assert.equal(await page.textContent("#latency"), "–");
   },
 
   async signIn(browser, username, password) {

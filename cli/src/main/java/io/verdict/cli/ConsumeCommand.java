@@ -1,11 +1,10 @@
 package io.verdict.cli;
 
+import static io.verdict.client.CommitDescriber.decodeText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -182,13 +181,5 @@ final class ConsumeCommand implements Callable<Integer> {
         value,
         value == null ? record.value() : null,
         headers);
-  }
-
-  private static @Nullable String decodeText(byte @Nullable [] bytes) {
-    try {
-      return bytes == null ? null : UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-    } catch (CharacterCodingException notText) {
-      return null;
-    }
   }
 }

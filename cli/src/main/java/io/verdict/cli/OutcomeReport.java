@@ -1,12 +1,16 @@
 package io.verdict.cli;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
+import io.verdict.client.CommitDetails;
 import io.verdict.client.KeyCoverage;
 import io.verdict.client.KeyStatus;
 import io.verdict.client.Outcome;
 import io.verdict.client.RecordPosition;
 import io.verdict.client.TransactionStatus;
+import io.verdict.protocol.PastedText;
+import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +38,7 @@ final class OutcomeReport {
   private final Answer answer;
   private final Map<String, Object> fields = new LinkedHashMap<>();
   private List<RecordPosition> positions = List.of();
+  private @Nullable CommitDetails details;
 
   OutcomeReport(Answer answer) {
     this.answer = answer;
@@ -82,6 +87,13 @@ final class OutcomeReport {
         .addCoverage(status.coverage());
   }
 
+  void addDetails(CommitDetails commitDetails) {
+    details = commitDetails;
+    addField("commit_time", details.commitTime());
+    addField("owner", details.owner());
+    addField("transactional_id", details.transactionalId());
+  }
+
   private OutcomeReport addCoverage(KeyCoverage coverage) {
     addField("horizon", coverage.horizon());
     if (!coverage.lostIntervals().isEmpty()) {
@@ -106,6 +118,13 @@ final class OutcomeReport {
     if (!positions.isEmpty()) {
       json.put("records", positions);
     }
+    if (details != null) {
+      json.put("positions", details.positions());
+      json.put("notes", details.notes());
+      if (details.records() != null) {
+        json.put("records", details.records());
+      }
+    }
     output.printReport(json, this::formatText);
     return answer.exitCode;
   }
@@ -116,7 +135,39 @@ final class OutcomeReport {
             .collect(joining("\n"))
         + positions.stream()
             .map(position -> "\nrecord: " + formatPosition(position))
-            .collect(joining());
+            .collect(joining())
+        + (details == null ? "" : formatDetails(details));
+  }
+
+  /** A record's text is escaped, since it could control the terminal. */
+  private static String formatDetails(CommitDetails details) {
+    StringBuilder text = new StringBuilder();
+    for (CommitDetails.OffsetRange range : details.positions()) {
+      text.append("\nposition: ")
+          .append(
+              formatPosition(new RecordPosition(range.topic(), range.partition(), range.offset())))
+          .append(
+              range.recordCount() == 1 ? "" : " to " + (range.offset() + range.recordCount() - 1));
+    }
+    for (var record :
+        requireNonNullElse(details.records(), List.<CommitDetails.RecordContent>of())) {
+      text.append(
+          "\nrecord: %s key %s value %s"
+              .formatted(
+                  formatPosition(
+                      new RecordPosition(record.topic(), record.partition(), record.offset())),
+                  formatContent(record.key(), record.keyBase64()),
+                  formatContent(record.value(), record.valueBase64())));
+    }
+    details.notes().forEach(note -> text.append("\nnote: ").append(note));
+    return text.toString();
+  }
+
+  private static String formatContent(@Nullable String text, byte @Nullable [] bytes) {
+    if (text != null) {
+      return PastedText.formatVisibly(text);
+    }
+    return bytes == null ? "null" : "base64:" + Base64.getEncoder().encodeToString(bytes);
   }
 
   static String formatPosition(RecordPosition position) {

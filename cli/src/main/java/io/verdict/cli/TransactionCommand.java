@@ -1,13 +1,19 @@
 package io.verdict.cli;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
 
 import io.verdict.cli.OutcomeReport.Answer;
+import io.verdict.client.CommitDescriber;
+import io.verdict.client.CommitDetails;
 import io.verdict.client.Committed;
+import io.verdict.client.KeyStatus;
 import io.verdict.client.Outcome;
 import io.verdict.client.RecordPosition;
 import io.verdict.client.RefusedException;
 import io.verdict.client.Transaction;
+import io.verdict.client.TransactionStatus;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictException;
 import io.verdict.client.VerdictProducer;
@@ -22,6 +28,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletionException;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
@@ -194,6 +201,55 @@ final class TransactionCommand {
   }
 
   @Command(
+      name = "show",
+      description =
+          "Show a transaction's state and, for a commit, its time, owner and positions. It decides"
+              + " nothing.")
+  int showTransaction(
+      @Parameters(paramLabel = "HANDLE", arity = "0..1") @Nullable String handleText,
+      @Option(names = "--key", paramLabel = "KEY", description = "A key, instead of HANDLE.")
+          @Nullable String key,
+      @Option(names = "--records", description = "Also print the records that you may read.")
+          boolean includesRecords,
+      @Mixin KeyOptions keyOptions,
+      @Mixin ClientOptions client,
+      @Mixin OutputOptions output)
+      throws IOException {
+    if ((handleText == null) == (key == null)) {
+      throw new IllegalArgumentException("Give either HANDLE or --key");
+    }
+    Instant keyCreationTime = keyOptions.parseCreationTime(key);
+    Handle handle =
+        handleText == null ? null : Handle.parse(PastedText.stripDelimiters(handleText));
+    try (VerdictAdmin admin = client.openAdmin()) {
+      if (handle instanceof TransactionHandle transaction) {
+        TransactionStatus status = admin.getStatus(transaction);
+        OutcomeReport report = OutcomeReport.describeStatus(status);
+        if (status.state() == TransactionStatus.State.COMMITTED) {
+          report.addDetails(
+              describeCommit(admin, transaction, status.logIndex(), null, includesRecords));
+        }
+        return report.printReport(output);
+      }
+      KeyStatus status;
+      if (handle instanceof KeyHandle keyHandle) {
+        status = admin.lookupKeyHandle(keyHandle);
+      } else {
+        checkKey("--key", requireNonNull(key));
+        keyOptions.checkUnambiguous(key, admin.describeCluster().clusterId());
+        status = admin.lookupKey(key, keyCreationTime);
+      }
+      OutcomeReport report = OutcomeReport.describeKey(status);
+      if (status.winner() != null) {
+        report.addDetails(
+            describeCommit(
+                admin, status.winner(), status.logIndex(), status.commitTime(), includesRecords));
+      }
+      return report.printReport(output);
+    }
+  }
+
+  @Command(
       name = "latest",
       description =
           "Show the latest transaction of a stock Kafka producer. Ask before restarting it: a new"
@@ -258,6 +314,22 @@ final class TransactionCommand {
               rows.isEmpty()
                   ? "No open transactions."
                   : rows.stream().map(TransactionCommand::formatRow).collect(joining("\n")));
+    }
+  }
+
+  private static CommitDetails describeCommit(
+      VerdictAdmin admin,
+      TransactionHandle handle,
+      long logIndex,
+      @Nullable Instant keyCommitTime,
+      boolean includesRecords) {
+    try {
+      return new CommitDescriber(
+              admin, handle, includesRecords, (operation, topic) -> completedFuture(true))
+          .describeCommit(logIndex, keyCommitTime)
+          .join();
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Splitter;
 import io.verdict.client.Aborted;
@@ -24,6 +25,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -103,6 +105,63 @@ class HttpIT {
         .isEqualTo("COMMITTED");
     assertThat(broker.resolveOutcome("key", "cancelled").getField("outcome")).isEqualTo("CLOSED");
     assertThat(producer.commitRecords("cancelled", ORDER)).isInstanceOf(Aborted.class);
+  }
+
+  @Test
+  void explainsACommitAsTheCommandLineDoes() throws Exception {
+    Instant startTime = Instant.now().minusSeconds(1);
+    Committed committed = (Committed) producer.commitRecords("explained", ORDER);
+    ObjectMapper json = new ObjectMapper();
+
+    JsonNode report =
+        json.readTree(broker.getPath("/v1/transaction?key=explained&records=true").body());
+
+    assertThat(Instant.parse(report.path("commit_time").asText()))
+        .isBetween(startTime, Instant.now());
+    assertThat(report.path("owner").asText()).isEqualTo("User:ANONYMOUS");
+    assertThat(report.path("transactional_id").asText()).isEqualTo("stalled-service");
+    assertThat(report.at("/positions/0/offset").asLong())
+        .isEqualTo(committed.positions().get(0).offset());
+    assertThat(report.at("/records/0/value").asText()).isEqualTo("value");
+    assertThat(
+            json.readTree(
+                cluster.runClientCommand("txn", "show", "--key=explained", "--json").output()))
+        .isEqualTo(json.readTree(broker.getPath("/v1/transaction?key=explained").body()));
+    assertThat(broker.getPath("/v1/transaction?handle=" + committed.handle()).body())
+        .contains(report.path("positions").toString());
+    assertThat(broker.getPath("/v1/transaction?key=unused").getField("outcome"))
+        .isEqualTo("NOT_FOUND");
+    for (String query : List.of("", "key=a&handle=b", "key=a&records=yes")) {
+      assertThat(broker.getPath("/v1/transaction?" + query).statusCode()).isEqualTo(400);
+    }
+  }
+
+  @Test
+  @EnabledIfEnvironmentVariable(named = MonitoringTools.DIRECTORY_VARIABLE, matches = ".+")
+  void showsAnOutageInChromium() throws Exception {
+    try (TestCluster failing = TestCluster.startCluster(1, 2)) {
+      failing.runClientCommand(
+          "topic create orders --partitions 2 --replication-factor 1".split(" "));
+      try (var refusing =
+          VerdictProducer.open(
+              failing.createClientProperties(), new StringSerializer(), new StringSerializer())) {
+        HttpProbe survivor = createProbe(failing, 2);
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> survivor.getPath("/v1/cluster").statusCode() == 200);
+        failing.processes().getNode(1).killProcess();
+        failing.processes().getNode(3).killProcess();
+        Process browser = MonitoringTools.startBrowser("outage", survivor.url());
+        try {
+          for (int index = 0; !browser.waitFor(100, TimeUnit.MILLISECONDS); index++) {
+            refusing.commitRecords("refused-" + index, ORDER);
+          }
+          MonitoringTools.checkSuccess(browser);
+        } finally {
+          browser.destroy();
+        }
+      }
+    }
   }
 
   @Test

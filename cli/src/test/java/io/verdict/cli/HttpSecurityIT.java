@@ -3,7 +3,11 @@ package io.verdict.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.verdict.client.CommitDescriber;
+import io.verdict.client.CommitDetails;
+import io.verdict.client.Committed;
 import io.verdict.client.Transaction;
+import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
@@ -15,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -104,6 +109,62 @@ class HttpSecurityIT {
                       .contains("orders", "\"partition_count\":2,\"first_records\"")
                       .doesNotContain("payroll"));
     }
+  }
+
+  @Test
+  void showsOnlyThePositionsAndRecordsThatTheRequesterMaySee() throws Exception {
+    List<String> topics = List.of("shown-readable", "shown-visible", "shown-hidden");
+    for (String topic : topics) {
+      secure.runAdminCommand("topic create " + topic + " --partitions 1 --replication-factor 1");
+    }
+    Map<String, Object> properties =
+        secure.createUser(
+            "explainer",
+            "--operation describe --cluster --key shown --topic shown-visible",
+            "--operation read --topic shown-readable");
+    Committed committed;
+    try (VerdictProducer<String, String> producer =
+        VerdictProducer.open(
+            secure.createCertificateProperties("admin"),
+            new StringSerializer(),
+            new StringSerializer())) {
+      List<ProducerRecord<String, String>> records =
+          topics.stream()
+              .map(topic -> new ProducerRecord<String, String>(topic, "value of " + topic))
+              .toList();
+      committed =
+          (Committed)
+              await()
+                  .atMost(Duration.ofMinutes(1))
+                  .until(
+                      () -> producer.commitRecords("shown", records), Committed.class::isInstance);
+    }
+    HttpProbe explainer = anonymous.withPassword("explainer", SecureCluster.USER_PASSWORD);
+    String path = "/v1/transaction?records=true&key=shown";
+
+    try (VerdictAdmin admin = VerdictAdmin.open(properties)) {
+      CommitDetails details =
+          new CommitDescriber(
+                  admin,
+                  committed.handle(),
+                  true,
+                  (operation, topic) -> CompletableFuture.completedFuture(true))
+              .describeCommit(admin.lookupKey("shown").logIndex(), null)
+              .join();
+      for (String report : List.of(details.toString(), explainer.getPath(path).body())) {
+        assertThat(report)
+            .contains(
+                "value of shown-readable",
+                "may not read the records of shown-visible-0",
+                "1 partitions")
+            .doesNotContain("value of shown-visible", "shown-hidden");
+      }
+    }
+    assertThat(explainer.getPath("/v1/transaction?handle=" + committed.handle()).statusCode())
+        .isEqualTo(403);
+    assertThat(
+            createUser("key-only", "--operation describe --key shown").getPath(path).statusCode())
+        .isEqualTo(403);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.verdict.client;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.TransactionHandle;
 import java.time.Duration;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param retention a commit that is at most this old would have been found; an older one may have
  *     expired or been lost
  * @param coverage the limits of a negative answer, as dates
+ * @param commitTime to the second, by a controller's clock; null unless it is stored
  */
 public record KeyStatus(
     String key,
@@ -22,4 +24,17 @@ public record KeyStatus(
     int shard,
     long logIndex,
     Duration retention,
-    KeyCoverage coverage) {}
+    KeyCoverage coverage,
+    @Nullable Instant commitTime) {
+  /** Creates a status without a commit time. */
+  public KeyStatus(
+      String key,
+      KeyState state,
+      @Nullable TransactionHandle winner,
+      int shard,
+      long logIndex,
+      Duration retention,
+      KeyCoverage coverage) {
+    this(key, state, winner, shard, logIndex, retention, coverage, null);
+  }
+}

@@ -63,6 +63,8 @@ public final class MissingPermissions {
       return "describe on transactional id '" + describe.transactionalId() + "'";
     } else if (request instanceof DescribeProducers
         || request instanceof GetTransactionOwner
+        || request instanceof AuditMessage.ReadCommit
+        || request instanceof AuditMessage.FindRecords
         || request instanceof FindTransactionalId
         || request instanceof ListOpenTransactions
         || request instanceof DescribeAccess

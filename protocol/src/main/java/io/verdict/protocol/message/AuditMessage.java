@@ -5,8 +5,12 @@ import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The reads with which a client compares partitions with the state log. They decide nothing. */
+/**
+ * The reads with which a client compares partitions with the state log, or explains a commit. They
+ * decide nothing.
+ */
 public sealed interface AuditMessage extends Message {
   /** What one log says about a transaction. The ordinal is the wire value. */
   enum State {
@@ -66,4 +70,64 @@ public sealed interface AuditMessage extends Message {
       List<State> states,
       @TaggedField(0) List<Integer> lostIndexes)
       implements AuditMessage {}
+
+  /** Asks a shard's leader for the entry of a commit. It needs cluster version 4. */
+  @Tag(5)
+  record ReadCommit(long requestId, TransactionId transactionId, long logIndex)
+      implements AuditMessage {}
+
+  /**
+   * Answers {@link ReadCommit}.
+   *
+   * @param wallClockMillis 0 if the entry is deleted, or predates cluster version 4
+   * @param offsets by participant, where one of its batches was written, or -1
+   */
+  @Tag(6)
+  record CommitEntry(
+      long requestId, ErrorCode error, long wallClockMillis, int[] groupIds, long[] offsets)
+      implements AuditMessage {
+    public static CommitEntry createEmpty(ReadCommit request, ErrorCode error) {
+      return new CommitEntry(request.requestId(), error, 0, new int[0], new long[0]);
+    }
+  }
+
+  /**
+   * Asks a partition's leader for the batches of a committed transaction, with the values of its
+   * {@link CommitEntry}. It needs cluster version 4.
+   */
+  @Tag(7)
+  record FindRecords(
+      long requestId,
+      int groupId,
+      TransactionId transactionId,
+      long offset,
+      long commitTimeMillis,
+      boolean includesRecords)
+      implements AuditMessage {
+    /** An answer has no further record once it has reached this size. */
+    public static final int MAX_RECORD_BYTES = 1 << 20;
+  }
+
+  /**
+   * Answers {@link FindRecords}. EXPIRED means that the log no longer has all of the batches.
+   *
+   * @param isReadable whether records were requested, and the principal may read them
+   */
+  @Tag(8)
+  record FoundRecords(long requestId, ErrorCode error, boolean isReadable, List<FoundBatch> batches)
+      implements AuditMessage {
+    public static FoundRecords createRefusal(FindRecords request, ErrorCode error) {
+      return new FoundRecords(request.requestId(), error, false, List.of());
+    }
+  }
+
+  /** A batch at its final offset, and a prefix of its records. */
+  record FoundBatch(long baseOffset, int recordCount, List<FoundRecord> records) {}
+
+  /** One record of a {@link FoundBatch}. */
+  record FoundRecord(
+      long timestamp, byte @Nullable [] key, byte @Nullable [] value, List<FoundHeader> headers) {}
+
+  /** One header of a {@link FoundRecord}. */
+  record FoundHeader(String key, byte @Nullable [] value) {}
 }

@@ -2,6 +2,7 @@ package io.verdict.protocol.message;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.KeyAge;
@@ -212,6 +213,7 @@ public sealed interface CoordinatorMessage extends Message {
    * @param logIndex the index of the entry that committed or closed the key, or 0
    * @param retentionMillis a commit that is at most this old would have been found; {@link
    *     Long#MAX_VALUE} if any would
+   * @param commitTimeSeconds by the leader's clock, or 0 if it is not stored
    */
   @Tag(16)
   record KeyStatus(
@@ -220,8 +222,19 @@ public sealed interface CoordinatorMessage extends Message {
       KeyState state,
       @Nullable TransactionId winner,
       long logIndex,
-      long retentionMillis)
-      implements CoordinatorMessage {}
+      long retentionMillis,
+      @TaggedField(0) long commitTimeSeconds)
+      implements CoordinatorMessage {
+    public KeyStatus(
+        long requestId,
+        ErrorCode error,
+        KeyState state,
+        @Nullable TransactionId winner,
+        long logIndex,
+        long retentionMillis) {
+      this(requestId, error, state, winner, logIndex, retentionMillis, 0);
+    }
+  }
 
   /**
    * As {@link CommitTransaction}, but aborts an undecided transaction once the shard's log time

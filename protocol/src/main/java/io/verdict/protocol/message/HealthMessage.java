@@ -50,9 +50,11 @@ public sealed interface HealthMessage extends Message {
    * @param latencyCounts the admitted calls by bucket of {@code LatencyHistogram}, whatever their
    *     outcome
    * @param unknownCount the calls that returned no final outcome, refused ones included
+   * @param refusedCount those of {@code unknownCount} that sent nothing; 0 before release 0.4
    */
   @Tag(3)
-  record CallReport(long[] latencyCounts, long totalNanos, long unknownCount)
+  record CallReport(
+      long[] latencyCounts, long totalNanos, long unknownCount, @TaggedField(0) long refusedCount)
       implements HealthMessage {}
 
   /** Asks a producer's home shard for its transactional id. */

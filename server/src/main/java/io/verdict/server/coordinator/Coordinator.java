@@ -6,6 +6,8 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.message.AuditMessage.CommitEntry;
+import io.verdict.protocol.message.AuditMessage.ReadCommit;
 import io.verdict.protocol.message.AuditMessage.ReadDecisions;
 import io.verdict.protocol.message.BackupMessage.HoldShard;
 import io.verdict.protocol.message.BackupMessage.ReleaseShard;
@@ -202,6 +204,15 @@ public final class Coordinator {
                 message.shard(),
                 leader -> leader.decisions().readDecisions(connection, message),
                 error -> connection.send(DecisionReader.createRefusal(message, error))));
+    dispatcher.register(
+        ReadCommit.class,
+        (connection, message) ->
+            routeToLeader(
+                message.transactionId().shard() >= 0
+                    && message.transactionId().shard() < shardCount,
+                message.transactionId().shard(),
+                leader -> leader.decisions().readCommit(connection, message),
+                error -> connection.send(CommitEntry.createEmpty(message, error))));
     dispatcher.register(
         GetTransactionOwner.class,
         (connection, message) ->

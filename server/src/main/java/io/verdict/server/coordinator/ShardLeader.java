@@ -72,7 +72,7 @@ record ShardLeader(
         new CurrentTransactionFinder(state, store, log, transactions),
         new LossAcknowledger(state, log),
         new DeletionMarker(state, log, context),
-        new DecisionReader(state, store, log));
+        new DecisionReader(state, store, log, replica));
   }
 
   void onEntryApplied(long index) {

@@ -23,9 +23,14 @@ import org.jspecify.annotations.Nullable;
  * @param nodes one for each controller and registered broker, by id
  * @param blockers the transactions that have held back readers longest, oldest first
  * @param loss empty unless every shard answered
+ * @param queryNanos the value of {@link System#nanoTime} at which the nodes were asked
  */
 public record ClusterSurvey(
-    ClusterStatus cluster, List<Node> nodes, List<Blocker> blockers, ClusterLoss loss) {
+    ClusterStatus cluster,
+    List<Node> nodes,
+    List<Blocker> blockers,
+    ClusterLoss loss,
+    long queryNanos) {
 
   /**
    * One node's answers.

@@ -56,28 +56,25 @@ public record SurveyCollector(VerdictAdmin admin, Duration responseTimeout) {
   }
 
   private CompletableFuture<ClusterSurvey> queryNodes(ClusterStatus cluster) {
+    long queryNanos = System.nanoTime();
     return Futures.collectResults(cluster.getNodeIds().stream().map(this::queryNode).toList())
         .thenCompose(
-            nodes ->
-                describeBlockers(nodes)
-                    .thenCompose(
-                        blockers ->
-                            addLoss(
-                                new ClusterSurvey(cluster, nodes, blockers, ClusterLoss.NONE))));
+            nodes -> {
+              ClusterSurvey survey =
+                  new ClusterSurvey(cluster, nodes, List.of(), ClusterLoss.NONE, queryNanos);
+              // The shards' answers would wait for the timeout, and outdate the survey.
+              boolean hasShards = cluster.hasQuorum() && survey.countLeaderlessElectedGroups() == 0;
+              return describeBlockers(nodes, hasShards)
+                  .thenCombine(
+                      hasShards ? findLoss() : completedFuture(ClusterLoss.NONE),
+                      (blockers, loss) ->
+                          new ClusterSurvey(cluster, nodes, blockers, loss, queryNanos));
+            });
   }
 
-  private CompletableFuture<ClusterSurvey> addLoss(ClusterSurvey survey) {
-    if (!survey.cluster().hasQuorum() || survey.countLeaderlessElectedGroups() > 0) {
-      return completedFuture(survey);
-    }
+  private CompletableFuture<ClusterLoss> findLoss() {
     return limitWait(new ToolRequests(admin).getLossAsync())
-        .thenApply(
-            loss ->
-                new ClusterSurvey(
-                    survey.cluster(),
-                    survey.nodes(),
-                    survey.blockers(),
-                    loss.orElse(ClusterLoss.NONE)));
+        .thenApply(loss -> loss.orElse(ClusterLoss.NONE));
   }
 
   private CompletableFuture<Node> queryNode(int nodeId) {
@@ -102,7 +99,7 @@ public record SurveyCollector(VerdictAdmin admin, Duration responseTimeout) {
                     .orElseGet(() -> new Node(nodeId, null, null, null)));
   }
 
-  private CompletableFuture<List<Blocker>> describeBlockers(List<Node> nodes) {
+  private CompletableFuture<List<Blocker>> describeBlockers(List<Node> nodes, boolean hasShards) {
     List<BrokerMessage.OpenTransaction> reports = new ArrayList<>();
     for (Node node : nodes) {
       if (node.health() != null && node.health().blockers() != null) {
@@ -114,7 +111,15 @@ public record SurveyCollector(VerdictAdmin admin, Duration responseTimeout) {
         .thenCompose(
             transactions ->
                 Futures.collectResults(
-                    transactions.stream().limit(MAX_BLOCKER_COUNT).map(this::findOwner).toList()));
+                    transactions.stream()
+                        .limit(MAX_BLOCKER_COUNT)
+                        .map(
+                            open ->
+                                hasShards
+                                    ? findOwner(open)
+                                    : completedFuture(
+                                        new Blocker(open, formatProducer(open.handle()))))
+                        .toList()));
   }
 
   private CompletableFuture<Blocker> findOwner(OpenTransaction transaction) {
@@ -128,8 +133,12 @@ public record SurveyCollector(VerdictAdmin admin, Duration responseTimeout) {
                     transactionalId
                             .flatMap(id -> id)
                             .map(id -> "transactional.id " + PastedText.formatVisibly(id))
-                            .orElse("producer " + handle.transactionId().producerId())
+                            .orElse(formatProducer(handle))
                         + principal.map(name -> " of " + name).orElse("")));
+  }
+
+  private static String formatProducer(TransactionHandle handle) {
+    return "producer " + handle.transactionId().producerId();
   }
 
   private <T> CompletableFuture<Optional<T>> limitWait(CompletableFuture<T> future) {

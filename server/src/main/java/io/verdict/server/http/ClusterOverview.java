@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The data of the status page.
  *
  * @param nodeId the node that serves the page
- * @param timeMs that node's monotonic time at the start of the survey
+ * @param timeMs that node's monotonic time when the survey asked the nodes
  * @param ageMs the time since then
  */
 record ClusterOverview(
@@ -70,8 +70,8 @@ record ClusterOverview(
     return new ClusterOverview(
         cluster.clusterId(),
         nodeId,
-        TimeUnit.NANOSECONDS.toMillis(sample.startNanos()),
-        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sample.startNanos()),
+        TimeUnit.NANOSECONDS.toMillis(survey.queryNanos()),
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - survey.queryNanos()),
         sample.diagnosis().getStatus(),
         sample.diagnosis().getProblems(),
         cluster.partitionCount(),

@@ -27,8 +27,7 @@ final class HealthMonitor {
   private @Nullable CompletableFuture<Sample> latestSample;
   private long latestStartNanos;
 
-  /** A survey, and the value of {@link System#nanoTime} at which it began. */
-  record Sample(ClusterSurvey survey, Diagnosis diagnosis, long startNanos) {}
+  record Sample(ClusterSurvey survey, Diagnosis diagnosis) {}
 
   /** What stays the same while a problem lasts. */
   record ProblemKey(Problem.Kind kind, @Nullable Integer nodeId, @Nullable Integer peerId) {
@@ -49,7 +48,7 @@ final class HealthMonitor {
       latestSample =
           new SurveyCollector(admin.get(), RESPONSE_TIMEOUT)
               .collectSurvey()
-              .thenApply(survey -> new Sample(survey, new Diagnosis(survey), nowNanos));
+              .thenApply(survey -> new Sample(survey, new Diagnosis(survey)));
     }
     return latestSample;
   }

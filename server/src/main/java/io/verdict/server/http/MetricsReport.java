@@ -157,6 +157,10 @@ final class MetricsReport {
         "Reported commit calls that returned no final outcome.",
         sumValues(loops, loop -> loop.unknownCalls().sum()));
     addCounter(
+        "refused_calls",
+        "Those of the unknown outcomes that a producer refused before it sent anything.",
+        sumValues(loops, loop -> loop.refusedCalls().sum()));
+    addCounter(
         "commits",
         "Transactions committed by this node's shard leaders.",
         sumValues(commits, LatencyHistogram::getCount));

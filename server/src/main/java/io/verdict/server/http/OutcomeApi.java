@@ -1,5 +1,6 @@
 package io.verdict.server.http;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
@@ -53,7 +54,8 @@ final class OutcomeApi {
       @Nullable Long logIndex,
       @Nullable Long retentionMs,
       @Nullable String horizon,
-      @Nullable List<String> lostIntervals) {
+      @Nullable List<String> lostIntervals,
+      @JsonIgnore @Nullable Instant keyCommitTime) {
     Report(
         String outcome,
         @Nullable String key,
@@ -63,7 +65,8 @@ final class OutcomeApi {
         @Nullable Integer shard,
         @Nullable Long logIndex,
         @Nullable Long retentionMs,
-        KeyCoverage coverage) {
+        KeyCoverage coverage,
+        @Nullable Instant keyCommitTime) {
       this(
           outcome,
           key,
@@ -76,7 +79,8 @@ final class OutcomeApi {
           Objects.toString(coverage.horizon(), null),
           coverage.lostIntervals().isEmpty()
               ? null
-              : coverage.lostIntervals().stream().map(Object::toString).toList());
+              : coverage.lostIntervals().stream().map(Object::toString).toList(),
+          keyCommitTime);
     }
   }
 
@@ -182,7 +186,8 @@ final class OutcomeApi {
         status.shard(),
         status.logIndex() > 0 ? status.logIndex() : null,
         null,
-        KeyCoverage.COMPLETE);
+        KeyCoverage.COMPLETE,
+        null);
   }
 
   private Report describeKey(KeyStatus status) {
@@ -195,7 +200,8 @@ final class OutcomeApi {
         status.shard(),
         status.logIndex() > 0 ? status.logIndex() : null,
         status.coverage().isComplete() ? null : status.retention().toMillis(),
-        clock.toRequesterTime(status.coverage()));
+        clock.toRequesterTime(status.coverage()),
+        status.commitTime());
   }
 
   static Report describeOutcome(FinalOutcome outcome, RequestClock clock) {
@@ -209,7 +215,8 @@ final class OutcomeApi {
             null,
             null,
             null,
-            clock.toRequesterTime(aborted.keyCoverage()))
+            clock.toRequesterTime(aborted.keyCoverage()),
+            null)
         : new Report(
             "COMMITTED",
             null,
@@ -219,7 +226,8 @@ final class OutcomeApi {
             null,
             null,
             null,
-            KeyCoverage.COMPLETE);
+            KeyCoverage.COMPLETE,
+            null);
   }
 
   private static @Nullable String formatHandle(@Nullable Handle handle) {

@@ -59,6 +59,12 @@ record Request(
         || !headers.getAll("Transfer-Encoding").stream().allMatch("chunked"::equalsIgnoreCase);
   }
 
+  boolean hasParameter(String name) {
+    return new QueryStringDecoder(uri, StandardCharsets.ISO_8859_1, true, MAX_PARAMETER_COUNT, true)
+        .parameters()
+        .containsKey(name);
+  }
+
   /** Returns the only value of a required query parameter. */
   String getParameter(String name) {
     return Objects.requireNonNull(getParameters(name).get(name));

@@ -94,6 +94,14 @@ final class Router {
         "/v1/lookup",
         (request, principal) -> toJson(createOutcomeApi(request).lookupKey(principal, request)));
     handlers.put(
+        "/v1/transaction",
+        (request, principal) -> {
+          var details = new CommitDetailsApi(createOutcomeApi(request), access, admin, principal);
+          return toJson(
+              authorizeDescribe(principal)
+                  .thenCompose(unused -> details.describeTransaction(request)));
+        });
+    handlers.put(
         "/v1/search",
         (request, principal) ->
             toJson(

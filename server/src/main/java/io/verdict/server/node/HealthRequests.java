@@ -1,5 +1,6 @@
 package io.verdict.server.node;
 
+import com.google.common.primitives.Longs;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.LatencyHistogram;
 import io.verdict.protocol.message.BrokerMessage.OpenTransaction;
@@ -119,9 +120,10 @@ record HealthRequests(
 
   private static void addCalls(LoopMetrics metrics, CallReport report) {
     if (metrics.callLatency().addCounts(report.latencyCounts(), report.totalNanos())) {
-      metrics
-          .unknownCalls()
-          .add(Math.max(0, Math.min(report.unknownCount(), LatencyHistogram.MAX_ADDED_COUNT)));
+      long unknownCount =
+          Longs.constrainToRange(report.unknownCount(), 0, LatencyHistogram.MAX_ADDED_COUNT);
+      metrics.unknownCalls().add(unknownCount);
+      metrics.refusedCalls().add(Longs.constrainToRange(report.refusedCount(), 0, unknownCount));
     }
   }
 
@@ -176,7 +178,8 @@ record HealthRequests(
             new CallReport(
                 LatencyHistogram.sumBucketCounts(latencies),
                 latencies.stream().mapToLong(LatencyHistogram::getTotalNanos).sum(),
-                loops.getMetrics().stream().mapToLong(loop -> loop.unknownCalls().sum()).sum()),
+                loops.getMetrics().stream().mapToLong(loop -> loop.unknownCalls().sum()).sum(),
+                loops.getMetrics().stream().mapToLong(loop -> loop.refusedCalls().sum()).sum()),
             error == ErrorCode.NONE ? certificateSource.get() : null,
             backups.getAge(),
             loops.context().cluster().getMetadata().isFenced()));

@@ -4,6 +4,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.message.AuditMessage.FindRecords;
 import io.verdict.protocol.message.AuditMessage.ReadMarkers;
 import io.verdict.protocol.message.BrokerMessage.LocateWrite;
 import io.verdict.protocol.message.BrokerMessage.ProducerPing;
@@ -30,6 +31,7 @@ import io.verdict.server.partition.log.TailBuffer;
 import io.verdict.server.partition.producer.ProducerRegistry;
 import io.verdict.server.partition.read.MarkerReader;
 import io.verdict.server.partition.read.SearchQueue;
+import io.verdict.server.partition.read.TransactionScanner;
 import io.verdict.server.partition.transaction.DeletionAborts;
 import io.verdict.server.partition.transaction.ShardSender;
 import io.verdict.server.partition.transaction.TimeoutSuspender;
@@ -146,6 +148,8 @@ public final class Broker {
                 request.groupId(), () -> writeHandler.locateWrite(connection, request)));
     dispatcher.register(DecisionReadResult.class, deferrals.decisionReadSender::handleResult);
     dispatcher.register(ProducerPing.class, writeHandler::handlePing);
+    dispatcher.register(
+        FindRecords.class, new TransactionScanner(loopContext, this::getPartition)::findRecords);
     dispatcher.register(ReadMarkers.class, new MarkerReader(this::getPartition)::readMarkers);
     dispatcher.register(PushOutcome.class, (connection, push) -> handlePush(push));
     dispatcher.register(

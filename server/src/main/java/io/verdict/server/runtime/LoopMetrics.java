@@ -10,7 +10,8 @@ import java.util.concurrent.atomic.LongAdder;
  *
  * @param commitLatency from a commit request's admission until its decision is on a majority
  * @param callLatency the commit calls that producers have reported
- * @param unknownCalls those of them without a final outcome
+ * @param unknownCalls those of them without a final outcome, including refusals
+ * @param refusedCalls those refusals
  * @param decisionRefusals the errors that shard leaders gave to commit, abort and status requests
  * @param writeResults the answers to partition writes; NONE is an acknowledgement
  * @param deferralEvents what partition leaders did about slow transactions
@@ -20,6 +21,7 @@ public record LoopMetrics(
     LatencyHistogram commitLatency,
     LatencyHistogram callLatency,
     LongAdder unknownCalls,
+    LongAdder refusedCalls,
     EnumCounter<AbortReason> aborts,
     EnumCounter<ErrorCode> decisionRefusals,
     EnumCounter<ErrorCode> writeResults,
@@ -29,6 +31,7 @@ public record LoopMetrics(
     this(
         new LatencyHistogram(),
         new LatencyHistogram(),
+        new LongAdder(),
         new LongAdder(),
         new EnumCounter<>(AbortReason.class),
         new EnumCounter<>(ErrorCode.class),

@@ -16,8 +16,12 @@ import static io.verdict.protocol.security.ResourceType.TOPIC;
 import static io.verdict.protocol.security.ResourceType.TRANSACTIONAL_ID;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.AuditMessage.CommitEntry;
 import io.verdict.protocol.message.AuditMessage.DecisionStates;
+import io.verdict.protocol.message.AuditMessage.FindRecords;
+import io.verdict.protocol.message.AuditMessage.FoundRecords;
 import io.verdict.protocol.message.AuditMessage.MarkerPage;
+import io.verdict.protocol.message.AuditMessage.ReadCommit;
 import io.verdict.protocol.message.AuditMessage.ReadDecisions;
 import io.verdict.protocol.message.AuditMessage.ReadMarkers;
 import io.verdict.protocol.message.BackupMessage;
@@ -232,6 +236,20 @@ public final class MessageGuard {
 
   private void addAuditRules() {
     addRule(
+        ReadCommit.class,
+        (principal, read) -> authorizeOnCluster(principal, DESCRIBE),
+        CommitEntry::createEmpty);
+    // The partition's leader checks READ before it includes the records.
+    addRule(
+        FindRecords.class,
+        (principal, find) -> {
+          ErrorCode error = authorizeOnCluster(principal, DESCRIBE);
+          return error == ErrorCode.NONE
+              ? authorizeOnPartition(principal, DESCRIBE, find.groupId())
+              : error;
+        },
+        FoundRecords::createRefusal);
+    addRule(
         ReadMarkers.class,
         (principal, read) -> authorizeOnCluster(principal, READ),
         (read, error) ->
@@ -331,12 +349,16 @@ public final class MessageGuard {
   }
 
   private ErrorCode authorizeWrite(String principal, int groupId) {
+    return authorizeOnPartition(principal, WRITE, groupId);
+  }
+
+  private ErrorCode authorizeOnPartition(String principal, Operation operation, int groupId) {
     PartitionMetadata partition = metadata.getPartition(groupId);
     TopicMetadata topic = partition == null ? null : metadata.getTopic(partition.topicId());
     // The client's metadata may be ahead of this loop's, so an unknown partition is retriable.
     return topic == null
         ? ErrorCode.NOT_LEADER
-        : authorizer.authorizeRequest(principal, WRITE, TOPIC, topic.name());
+        : authorizer.authorizeRequest(principal, operation, TOPIC, topic.name());
   }
 
   private ErrorCode authorizeOperation(String principal, AdminOperation operation) {

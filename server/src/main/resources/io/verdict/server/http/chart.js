@@ -45,7 +45,9 @@ export function addSample(report, timeMs) {
     const decisionCounts = sumBuckets((counters) => counters.decision_latency_counts);
     const callCounts = sumBuckets((counters) => counters.calls?.latency_counts);
     sample.commitRate = 1000 * sumValues(decisionCounts) / intervalMs;
-    sample.unknownRate = 1000 * sumIncrease(report, (counters) => counters.calls?.unknown_count) / intervalMs;
+    const getRate = (getCount) => 1000 * sumIncrease(report, (counters) => counters.calls && getCount(counters.calls)) / intervalMs;
+    sample.refusalRate = getRate((calls) => calls.refused_count);
+    sample.unknownRate = Math.max(0, getRate((calls) => calls.unknown_count - calls.refused_count));
     sample.p50 = computeQuantileMillis(0.5, callCounts, bounds);
     sample.p99 = computeQuantileMillis(0.99, callCounts, bounds);
     sample.decision = computeQuantileMillis(0.99, decisionCounts, bounds);

@@ -49,6 +49,17 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Outcome"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/transaction:
+    get:
+      operationId: showTransaction
+      summary: Reads the state of a handle or a key, with a commit's time, owner and positions. It decides nothing.
+      parameters:
+        - {name: handle, in: query, description: Give either this or key., schema: {type: string}}
+        - {name: key, in: query, schema: {type: string}}
+        - {name: records, in: query, description: Includes the records that you may read., schema: {type: boolean, default: false}}
+      responses:
+        "200": {$ref: "#/components/responses/Outcome"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/resolve:
     post:
       operationId: resolveOutcome
@@ -70,15 +81,14 @@ paths:
         "200": {$ref: "#/components/responses/Outcome"}
         default: {$ref: "#/components/responses/Error"}
 components:
+  securitySchemes:
+    password: {type: http, scheme: basic, description: A SCRAM user's name and password.}
+    certificate: {type: mutualTLS}
   schemas:
     KeyCreationTime:
       type: string
       format: date-time
       description: A negative answer becomes status 410 if a commit since this time may have expired or been lost.
-  securitySchemes:
-    password: {type: http, scheme: basic, description: A SCRAM user's name and password.}
-    certificate: {type: mutualTLS}
-  schemas:
     Record:
       type: object
       required: [topic]
@@ -142,6 +152,16 @@ components:
                 type: array
                 items: {type: string, examples: ["2027-01-30T02:00:00Z/2027-01-31T09:30:00Z"]}
                 description: A restore or a recovery may have lost a commit of the key in these intervals.
+              commit_time: {type: string, format: date-time, description: This and the following fields are only in /v1/transaction.}
+              owner: {type: string, description: The principal that opened the producer.}
+              transactional_id: {type: string}
+              positions:
+                type: array
+                items:
+                  type: object
+                  properties: {topic: {type: string}, partition: {type: integer}, offset: {type: integer, format: int64}, record_count: {type: integer}}
+              records: {type: array, items: {type: object, description: "The fields of a commit's record, and offset."}}
+              notes: {type: array, items: {type: string}, description: One sentence for each detail that is missing.}
     Error:
       description: >
         400, an invalid request or a handle of another cluster; 401, not authenticated;

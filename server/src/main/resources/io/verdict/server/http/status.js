@@ -53,15 +53,16 @@ async function fetchJson(path, timeoutMs) {
 }
 
 const formatCount = (value) => (value == null ? "–" : Math.ceil(value).toLocaleString("en"));
+const formatPosition = ({ topic, partition, offset }) => `${topic}-${partition} @ ${offset}`;
 
 function createBlockerRow(blocker) {
-  const link = createElement("button", "handle", blocker.handle);
+  const link = createElement("button", "handle", createElement("bdi", "", blocker.handle));
   link.addEventListener("click", () => {
     getElement("query").value = blocker.handle;
     getElement("query").focus();
     getElement("search").requestSubmit();
   });
-  const positions = blocker.first_records.map((first) => `${first.topic}-${first.partition} @ ${first.offset}`);
+  const positions = blocker.first_records.map(formatPosition);
   const omittedCount = blocker.partition_count - positions.length;
   const partitions = positions.length === 0 ? `${omittedCount} that you may not describe`
     : positions.join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
@@ -88,9 +89,13 @@ function renderReport(report, sample) {
   const servedCount = report.partition_count - report.offline_partition_count;
   updateText("identity", `Cluster ${report.cluster_id}, seen from node ${report.node_id}`);
   updateText("rate", formatCount(sample.commitRate));
-  updateText("latency", sample.p99 == null ? "–" : formatDuration(sample.p99));
+  // Without commits, the calls that end are the quick failures.
+  updateText("latency", sample.p99 == null || sample.commitRate === 0 ? "–" : formatDuration(sample.p99));
   updateText("unknown-rate", formatCount(sample.unknownRate));
-  updateText("oldest", blockers.length > 0 ? formatDuration(blockers[0].age_ms) : "under 1 s");
+  updateText("refusal-rate", formatCount(sample.refusalRate));
+  // Only a partition's leader knows its open transactions.
+  const oldestAge = blockers.length > 0 ? formatDuration(blockers[0].age_ms) : "under 1 s";
+  updateText("oldest", report.offline_partition_count > 0 ? "unknown" : oldestAge);
   updateText("node-count", `${nodes.filter((node) => node.counters).length} of ${nodes.length}`);
   updateText("partition-count", `${formatCount(servedCount)} of ${formatCount(report.partition_count)}`);
   getElement("problem-section").hidden = problems.length === 0;
@@ -119,8 +124,6 @@ async function pollCluster() {
   try {
     const report = await fetchJson("v1/cluster", POLL_TIMEOUT_MS);
     latest = { status: report.status, timeMs: performance.now() - report.age_ms };
-    // The table of transactions already shows these.
-    report.problems = report.problems.filter((problem) => problem.kind !== "READERS_BLOCKED");
     renderReport(report, addSample(report, latest.timeMs));
   } catch (error) {
     message = `The cluster's state is unavailable. ${error.message}`;
@@ -136,6 +139,30 @@ function formatField([name, value]) {
   return createTerm(name.replaceAll("_", " "), text);
 }
 
+/** The details need more permissions and time than the outcome, so they follow it. */
+async function loadDetails(element, parameters) {
+  element.replaceChildren(createElement("p", "muted", "Looking for the records…"));
+  try {
+    const details = await fetchJson(`v1/transaction?${new URLSearchParams(parameters)}`, SEARCH_TIMEOUT_MS);
+    const positions = details.positions.map((range) =>
+      formatPosition(range) + (range.record_count > 1 ? ` to ${range.offset + range.record_count - 1}` : ""));
+    const terms = [
+      ["commit time", details.commit_time], ["owner", details.owner], ["transactional id", details.transactional_id],
+      ["positions", positions.join("\n")],
+      ...(details.records ?? []).map((record) => [formatPosition(record),
+        `${record.key ?? record.key_base64 ?? "null"}: ${record.value ?? record.value_base64 ?? "null"}`]),
+    ];
+    const button = createElement("button", "handle", "Show the records");
+    button.addEventListener("click", () => loadDetails(element, { ...parameters, records: true }));
+    element.replaceChildren(
+      createElement("dl", "", ...terms.filter(([, text]) => text).flatMap((term) => createTerm(...term))),
+      ...details.notes.map((note) => createElement("p", "muted", note)),
+      ...(positions.length > 0 && !details.records ? [button] : []));
+  } catch (error) {
+    element.replaceChildren(createElement("p", "muted", `The details are unavailable. ${error.message}`));
+  }
+}
+
 async function searchOutcome(event) {
   event.preventDefault();
   const searchNumber = ++searchCount;
@@ -145,6 +172,10 @@ async function searchOutcome(event) {
   try {
     const { outcome, note, ...fields } = await fetchJson(`v1/search?query=${query}`, SEARCH_TIMEOUT_MS);
     const [style, explanation] = OUTCOMES[outcome];
+    const details = createElement("div", "");
+    if (outcome === "COMMITTED") {
+      loadDetails(details, fields.key ? { key: fields.key } : { handle: fields.handle });
+    }
     content = [
       createElement("p", "", createBadge(style, outcome), explanation),
       ...(note ? [createElement("p", "", note)] : []),
@@ -152,6 +183,7 @@ async function searchOutcome(event) {
         ? [createElement("p", "", "It may have been committed before the horizon or within a lost interval.")]
         : []),
       createElement("dl", "", ...Object.entries(fields).flatMap(formatField)),
+      details,
       createElement("p", "muted", `Looked up at ${new Date().toLocaleTimeString()}.`),
     ];
   } catch (error) {

@@ -100,7 +100,8 @@ class ClusterSurveyTest {
             Versions.LATEST),
         List.of(nodes),
         List.of(),
-        ClusterLoss.NONE);
+        ClusterLoss.NONE,
+        /* queryNanos= */ 0);
   }
 
   /** Node 1 is the controller. */

@@ -47,6 +47,8 @@ class MessageGuardTest {
             "LossStatus",
             "RunsConfirmed",
             "MarkerPage",
+            "CommitEntry",
+            "FoundRecords",
             "MetadataUpdate",
             "NodeStatus",
             "NumberedStatus",

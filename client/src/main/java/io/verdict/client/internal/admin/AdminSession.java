@@ -233,6 +233,10 @@ public final class AdminSession implements ConnectionHandler, ClusterView.Listen
       deliverResponse(page.requestId(), page.error(), message);
     } else if (message instanceof AuditMessage.DecisionStates states) {
       deliverResponse(states.requestId(), states.error(), message);
+    } else if (message instanceof AuditMessage.CommitEntry entry) {
+      deliverResponse(entry.requestId(), entry.error(), message);
+    } else if (message instanceof AuditMessage.FoundRecords found) {
+      deliverResponse(found.requestId(), found.error(), message);
     } else if (message instanceof HealthMessage.GroupStates states) {
       deliverResponse(states.requestId(), ErrorCode.NONE, message);
     } else if (message instanceof HealthMessage.NodeHealth health) {
@@ -281,7 +285,9 @@ public final class AdminSession implements ConnectionHandler, ClusterView.Listen
 
   private static String describeTarget(RequestTable.Request<Target> request) {
     return request.state.nodeId() == NodeIdentity.NO_NODE
-        ? "the leader of state log shard " + GroupIds.getShard(request.getGroupId())
+        ? GroupIds.isPartition(request.getGroupId())
+            ? "the partition's leader"
+            : "the leader of state log shard " + GroupIds.getShard(request.getGroupId())
         : "node " + request.state.nodeId();
   }
 

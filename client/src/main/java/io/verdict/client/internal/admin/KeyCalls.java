@@ -22,6 +22,7 @@ import io.verdict.protocol.transaction.KeyHandle;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.Shards;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -128,7 +129,10 @@ public record KeyCalls(AdminSession session, Clock clock) {
                     getShard(key),
                     status.logIndex(),
                     Duration.ofMillis(status.retentionMillis()),
-                    coverage));
+                    coverage,
+                    status.commitTimeSeconds() == 0
+                        ? null
+                        : Instant.ofEpochSecond(status.commitTimeSeconds())));
     if (status.state() == KeyState.COMMITTED || status.retentionMillis() == Long.MAX_VALUE) {
       onCoverage.accept(KeyCoverage.COMPLETE);
     } else {

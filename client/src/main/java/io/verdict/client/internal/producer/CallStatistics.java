@@ -15,15 +15,21 @@ public final class CallStatistics {
   private long nextReportNanos;
   private LatencyHistogram latency = new LatencyHistogram();
   private long unknownCount;
+  private long refusedCount;
 
   synchronized void recordCall(long durationNanos, Outcome outcome) {
-    latency.recordDuration(durationNanos);
-    unknownCount += outcome instanceof Unknown ? 1 : 0;
+    if (outcome instanceof Unknown unknown && unknown.attemptCount() == 0) {
+      recordRefusal();
+    } else {
+      latency.recordDuration(durationNanos);
+      unknownCount += outcome instanceof Unknown ? 1 : 0;
+    }
   }
 
   /** A refusal takes no time, and would hide the latency of the admitted calls. */
   public synchronized void recordRefusal() {
     unknownCount++;
+    refusedCount++;
   }
 
   /** Returns the calls since the previous report, or null if there are none or none is due. */
@@ -35,9 +41,11 @@ public final class CallStatistics {
         new CallReport(
             LatencyHistogram.sumBucketCounts(List.of(latency)),
             latency.getTotalNanos(),
-            unknownCount);
+            unknownCount,
+            refusedCount);
     latency = new LatencyHistogram();
     unknownCount = 0;
+    refusedCount = 0;
     nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
     return report;
   }

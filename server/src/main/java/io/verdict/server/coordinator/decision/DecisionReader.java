@@ -1,21 +1,28 @@
 package io.verdict.server.coordinator.decision;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.log.LogEntry;
+import io.verdict.protocol.message.AuditMessage.CommitEntry;
 import io.verdict.protocol.message.AuditMessage.DecisionStates;
+import io.verdict.protocol.message.AuditMessage.ReadCommit;
 import io.verdict.protocol.message.AuditMessage.ReadDecisions;
 import io.verdict.protocol.message.AuditMessage.State;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.format.ProducerEpoch;
+import io.verdict.server.coordinator.format.StateLogEntry;
 import io.verdict.server.coordinator.state.LeaderLog;
 import io.verdict.server.coordinator.state.ShardState;
 import io.verdict.server.coordinator.store.ShardStore;
+import io.verdict.server.raft.LogReader;
+import io.verdict.server.raft.Replica;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Serves batches of decisions to an audit, on a shard's leader. It decides nothing. */
+/** Serves decisions to an audit or an operator, on a shard's leader. It decides nothing. */
 public final class DecisionReader {
   /** Bounds the delay of the key lookups, which share the store's worker. */
   private static final int MAX_PENDING_REQUESTS = 16;
@@ -23,15 +30,17 @@ public final class DecisionReader {
   private final ShardState state;
   private final ShardStore store;
   private final LeaderLog log;
+  private final Replica replica;
   private int pendingCount;
 
   /** What the log holds about a transaction; {@code decision} is null if it holds none. */
   private record LoggedDecision(boolean isEpochKnown, @Nullable Decision decision) {}
 
-  public DecisionReader(ShardState state, ShardStore store, LeaderLog log) {
+  public DecisionReader(ShardState state, ShardStore store, LeaderLog log, Replica replica) {
     this.state = state;
     this.store = store;
     this.log = log;
+    this.replica = replica;
   }
 
   public static boolean isValidRequest(ReadDecisions request) {
@@ -49,6 +58,45 @@ public final class DecisionReader {
     }
     pendingCount++;
     log.confirmLeadership(() -> reportStates(connection, request));
+  }
+
+  /** The entry must name the transaction, because a restore reuses the indexes of lost entries. */
+  public void readCommit(Connection connection, ReadCommit request) {
+    LogReader reader = replica.getLogReader();
+    CommitEntry missing = CommitEntry.createEmpty(request, ErrorCode.NONE);
+    if (request.logIndex() <= reader.getBaseIndex()) {
+      connection.send(missing);
+    } else if (request.logIndex() > replica.getAppliedIndex()) {
+      connection.send(CommitEntry.createEmpty(request, ErrorCode.TIMED_OUT));
+    } else if (pendingCount >= MAX_PENDING_REQUESTS) {
+      connection.send(CommitEntry.createEmpty(request, ErrorCode.OVERLOADED));
+    } else {
+      pendingCount++;
+      reader.readEntries(
+          request.logIndex(),
+          /* maxBytes= */ 1,
+          range -> {
+            pendingCount--;
+            connection.send(
+                Stream.ofNullable(range)
+                    .flatMap(read -> read.entries().stream())
+                    .filter(entry -> entry.type() == LogEntry.Type.COMMAND)
+                    .flatMap(
+                        entry ->
+                            StateLogEntry.decodePayload(entry.payload()).listCommits().stream())
+                    .filter(commit -> commit.transactionId().equals(request.transactionId()))
+                    .map(
+                        commit ->
+                            new CommitEntry(
+                                request.requestId(),
+                                ErrorCode.NONE,
+                                commit.wallClockMillis(),
+                                commit.participantGroupIds(),
+                                commit.offsets()))
+                    .findFirst()
+                    .orElse(missing));
+          });
+    }
   }
 
   private void reportStates(Connection connection, ReadDecisions request) {

@@ -269,7 +269,8 @@ public final class KeyManager {
           KeyState.COMMITTED,
           committed.winner(),
           committed.logIndex(),
-          retentionMillis);
+          retentionMillis,
+          committed.commitTimeSeconds());
     }
     return record == null
         ? new KeyStatus(requestId, ErrorCode.NONE, KeyState.NOT_FOUND, null, 0, retentionMillis)

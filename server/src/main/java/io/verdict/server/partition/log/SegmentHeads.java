@@ -149,7 +149,8 @@ public final class SegmentHeads {
     return range.containsOffset(offset) ? range : null;
   }
 
-  private void readSnapshot(long baseIndex, Consumer<@Nullable PartitionSnapshot> callback) {
+  /** Reports null if the head cannot be read or rebuilt. The callback may run in this call. */
+  public void readSnapshot(long baseIndex, Consumer<@Nullable PartitionSnapshot> callback) {
     readState(
         baseIndex,
         data -> callback.accept(data == null ? null : PartitionSnapshot.decodeSnapshot(data)));
