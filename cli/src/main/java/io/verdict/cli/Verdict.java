@@ -36,6 +36,7 @@ import picocli.CommandLine.ScopeType;
       TransactionCommand.class,
       ConsumeCommand.class,
       CutoverCommand.class,
+      KeyCommand.class,
       FaultCommand.class,
       BenchCommand.class,
       CheckCommand.class,

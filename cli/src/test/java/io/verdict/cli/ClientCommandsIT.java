@@ -14,6 +14,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
@@ -69,6 +70,28 @@ class ClientCommandsIT {
         .isEqualTo(first.get("handle"));
     JsonNode status = runJson(ExitCode.SUCCESS, "txn status " + first.get("handle").asText());
     assertThat(status.get("log_index").asLong()).isPositive();
+  }
+
+  @Test
+  void importsKeysOnlyFromAValidFile(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("keys"), "old-1\nold-2 \n");
+    assertThat(runError(ExitCode.USAGE, "key import " + file)).contains("Line 2", "--exact");
+    runJson(ExitCode.UNKNOWN, "txn lookup --key old-1");
+
+    runJson(ExitCode.ABORTED, "txn resolve --key old-closed");
+    Files.writeString(file, "\uFEFFold-1\r\n\r\nold-closed\r\nold-1\r\nold-2");
+    JsonNode report = runJson(ExitCode.ABORTED, "key import " + file);
+
+    assertThat(report.toString())
+        .isEqualTo(
+            "{\"imported_count\":2,\"existing_count\":1,\"closed_count\":1,\"closed_keys\":[\"old-closed\"]}");
+    for (String key : List.of("old-1", "old-2")) {
+      assertThat(
+              runJson(ExitCode.SUCCESS, "txn commit --record orders:k:v --key " + key)
+                  .get("duplicate")
+                  .asBoolean())
+          .isTrue();
+    }
   }
 
   @Test

@@ -10,9 +10,13 @@ import io.verdict.client.Transaction;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictProducer;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -22,6 +26,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** {@code verdict txn show} must report the offsets and the values that consumers receive. */
 class ShowTransactionIT {
@@ -111,6 +116,33 @@ class ShowTransactionIT {
     }
 
     checkRecords(admin.findLatestTransaction("shown").orElseThrow().toString(), "stock-client", 2);
+  }
+
+  @Test
+  void importsEveryKeyThroughALeadersKillAndShowsItWithoutRecords(@TempDir Path directory)
+      throws Exception {
+    int keyCount = 10_000;
+    Path file =
+        Files.write(
+            directory.resolve("keys"),
+            IntStream.range(0, keyCount).mapToObj(index -> "old-" + index).toList());
+    var result =
+        CompletableFuture.supplyAsync(
+            () -> cluster.runClientCommand("key", "import", file.toString()));
+    await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(1))
+        .until(() -> admin.lookupKey("old-0").winner() != null);
+    cluster
+        .processes()
+        .getNode(admin.describeCluster().shardLeaders().get(0).nodeId())
+        .killProcess();
+
+    assertThat(result.get().exitCode()).as(result.get().error()).isZero();
+    cluster.processes().startCluster();
+    assertThat(cluster.runClientCommand("key", "import", file.toString()).output())
+        .contains("Imported 0 keys; %d were already committed".formatted(keyCount));
+    assertThat(showCommit("--key=old-0").path("positions")).isEmpty();
   }
 
   @Test
