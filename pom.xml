@@ -36,6 +36,7 @@
     <maven.compiler.release>17</maven.compiler.release>
     <internal.module>true</internal.module>
     <kafka.version>4.4.0</kafka.version>
+    <opentelemetry.version>1.68.0</opentelemetry.version>
     <postgresql.version>42.7.15</postgresql.version>
     <micrometer.version>1.15.12</micrometer.version>
     <!-- The last version that runs on JDK 17. -->
@@ -72,6 +73,11 @@
         <groupId>io.prometheus</groupId>
         <artifactId>prometheus-metrics-exposition-textformats</artifactId>
         <version>1.10.0</version>
+      </dependency>
+      <dependency>
+        <groupId>io.opentelemetry</groupId>
+        <artifactId>opentelemetry-api</artifactId>
+        <version>${opentelemetry.version}</version>
       </dependency>
       <dependency>
         <groupId>org.junit</groupId>

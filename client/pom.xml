@@ -26,6 +26,10 @@
       <artifactId>kafka-clients</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.opentelemetry</groupId>
+      <artifactId>opentelemetry-api</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.verdict</groupId>
       <artifactId>verdict-testkit</artifactId>
       <scope>test</scope>

@@ -12,6 +12,7 @@ import io.verdict.client.internal.producer.KeyedCommitCall;
 import io.verdict.client.internal.producer.ProducerOpener;
 import io.verdict.client.internal.producer.ProducerSession;
 import io.verdict.client.internal.producer.SerializedRecord;
+import io.verdict.client.internal.producer.Tracing;
 import io.verdict.client.internal.producer.TransactionCommitCall;
 import io.verdict.client.internal.producer.TransactionDriver;
 import io.verdict.client.internal.producer.TransactionRegistry;
@@ -208,9 +209,13 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
       List<ProducerRecord<K, V>> records) {
     checkArguments(idempotencyKey, records);
     Unknown refusal = findRefusal(idempotencyKey, keyCreationTime);
-    return refusal != null
-        ? refusal
-        : awaitOutcome(startKeyedCommit(idempotencyKey, keyCreationTime, records));
+    if (refusal != null) {
+      Tracing.traceCommit(CompletableFuture.completedFuture(refusal));
+      return refusal;
+    }
+    CommitCall call = startKeyedCommit(idempotencyKey, keyCreationTime, records);
+    Tracing.traceCommit(call.future);
+    return awaitOutcome(call);
   }
 
   /**
@@ -231,9 +236,12 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
       List<ProducerRecord<K, V>> records) {
     checkArguments(idempotencyKey, records);
     Unknown refusal = findRefusal(idempotencyKey, keyCreationTime);
-    return refusal != null
-        ? CompletableFuture.completedFuture(refusal)
-        : startKeyedCommit(idempotencyKey, keyCreationTime, records).future;
+    CompletableFuture<Outcome> outcome =
+        refusal != null
+            ? CompletableFuture.completedFuture(refusal)
+            : startKeyedCommit(idempotencyKey, keyCreationTime, records).future;
+    Tracing.traceCommit(outcome);
+    return outcome;
   }
 
   /**
@@ -560,6 +568,7 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
       }
       call = new TransactionCommitCall(state, loop.getMonotonicNanos(), commitTimeoutNanos);
       state.setCommitCall(call);
+      Tracing.traceCommit(call.future);
       if (state.getOutcome() == null && registry.addCall(call)) {
         submitFlush(state, true, null);
         watchdog.watchDeadline(call.deadlineNanos);

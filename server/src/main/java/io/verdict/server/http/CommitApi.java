@@ -134,7 +134,9 @@ final class CommitApi {
     if (!request
         .memory()
         .growTo(
-            request.body().remaining() + (long) BODY_BYTES_PER_RECORD * commit.records().size())) {
+            request.body().remaining()
+                + ((long) BODY_BYTES_PER_RECORD + TraceHeaders.countBytes(request.headers()))
+                    * commit.records().size())) {
       throw HttpError.fromErrorCode(ErrorCode.OVERLOADED, "Too many records are pending");
     }
     return commit;
@@ -172,9 +174,10 @@ final class CommitApi {
     RequestClock clock = node.readClock(request);
     Instant creationTime = clock.toNodeTime(commit.keyCreationTime());
     CompletableFuture<Outcome> result =
-        creationTime == null
-            ? openProducer.commitRecordsAsync(commit.key(), commit.records())
-            : openProducer.commitRecordsAsync(commit.key(), creationTime, commit.records());
+        TraceHeaders.extractContext(request.headers())
+            .wrapSupplier(
+                () -> openProducer.commitRecordsAsync(commit.key(), creationTime, commit.records()))
+            .get();
     return result.thenApplyAsync(
         outcome -> CommitResponses.describeOutcome(outcome, clock), request.executor());
   }

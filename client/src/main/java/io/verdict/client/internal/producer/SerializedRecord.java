@@ -36,7 +36,7 @@ public record SerializedRecord(
     Headers headers = record.headers();
     byte[] key = keySerializer.serialize(record.topic(), headers, record.key());
     byte[] value = valueSerializer.serialize(record.topic(), headers, record.value());
-    Header[] headerArray = headers.toArray();
+    Header[] headerArray = Tracing.addTraceContext(headers).toArray();
 
     long size =
         getFieldSize(key) + getFieldSize(value) + ByteUtils.sizeOfVarint(headerArray.length);
