@@ -2,7 +2,6 @@ package io.verdict.client.consumer;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -71,7 +70,7 @@ final class CompletedRanges<K, V> {
     this.store = store;
     this.clusterId = clusterId;
     this.findTopicId = findTopicId;
-    cutoverCheck = new CutoverCheck(source, store, clusterId, Instant.now());
+    cutoverCheck = new CutoverCheck(source, store, clusterId);
   }
 
   /**

@@ -22,10 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Stops a group on a mirrored topic. Its records may have been processed on the source cluster,
  * which left no claims here. Offsets that MirrorMaker has translated are only lower bounds, so they
  * do not replace a {@link Cutover}.
- *
- * @param openTime when the consumer was opened
  */
-record CutoverCheck(Consumer<?, ?> source, Consumer<?, ?> store, UUID clusterId, Instant openTime) {
+record CutoverCheck(Consumer<?, ?> source, Consumer<?, ?> store, UUID clusterId) {
   /** config/mirror-maker-migrate.properties adds it to every record. */
   static final String MIRRORED_HEADER = "verdict.mirrored";
 
@@ -52,28 +50,26 @@ record CutoverCheck(Consumer<?, ?> source, Consumer<?, ?> store, UUID clusterId,
    * those.
    *
    * @throws CutoverRequiredException if a partition without a completed range begins with a record
-   *     that may be older than the cluster or the topic
+   *     that is older than the cluster or the topic
    */
   void checkTopic(String topic, UUID topicId) {
-    Optional<Instant> creationTime = TimestampedIds.findCreationTime(topicId);
-    Set<TopicPartition> partitions = Cutover.listPartitions(source, topic);
-    boolean hasRange = false;
-    for (Consumer<?, ?> group : List.of(source, store)) {
-      Map<TopicPartition, OffsetAndMetadata> offsets = group.committed(partitions);
-      hasRange |=
-          partitions.removeIf(
-              partition ->
-                  CompletedRange.decodeRange(clusterId, offsets.get(partition)).isPresent());
+    Optional<Instant> foundingTime = TimestampedIds.findCreationTime(clusterId);
+    if (foundingTime.isEmpty()) {
+      return; // Before release 0.4, groups processed such records without a declaration.
     }
-    if (hasRange && creationTime.isEmpty()) {
-      return; // Before release 0.4, groups started without a declaration.
-    }
-    // A topic of an earlier release has no creation time, but it precedes this consumer.
     Instant earliestLocalTime =
         Collections.max(
             List.of(
-                TimestampedIds.findCreationTime(clusterId).orElse(Instant.EPOCH),
-                creationTime.orElse(openTime).minus(MAX_TOPIC_CLOCK_SKEW)));
+                foundingTime.get(),
+                TimestampedIds.findCreationTime(topicId)
+                    .orElse(Instant.EPOCH)
+                    .minus(MAX_TOPIC_CLOCK_SKEW)));
+    Set<TopicPartition> partitions = Cutover.listPartitions(source, topic);
+    for (Consumer<?, ?> group : List.of(source, store)) {
+      Map<TopicPartition, OffsetAndMetadata> offsets = group.committed(partitions);
+      partitions.removeIf(
+          partition -> CompletedRange.decodeRange(clusterId, offsets.get(partition)).isPresent());
+    }
     source
         .offsetsForTimes(partitions.stream().collect(toMap(identity(), partition -> 0L)))
         .forEach(
@@ -81,12 +77,8 @@ record CutoverCheck(Consumer<?, ?> source, Consumer<?, ?> store, UUID clusterId,
               if (first != null && first.timestamp() < earliestLocalTime.toEpochMilli()) {
                 throw createException(
                     partition,
-                    "first record (%s) %s"
-                        .formatted(
-                            Instant.ofEpochMilli(first.timestamp()),
-                            creationTime.isPresent()
-                                ? "is older than the cluster or the topic"
-                                : "may be older than the topic, which predates release 0.4"));
+                    "first record (%s) is older than the cluster or the topic"
+                        .formatted(Instant.ofEpochMilli(first.timestamp())));
               }
             });
   }

@@ -147,36 +147,24 @@ class AtMostOnceConsumerTest {
     assertThatThrownBy(() -> finishPoll(consumer)).isInstanceOf(CutoverRequiredException.class);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void stopsANewGroupInAnUpgradedCluster(boolean hasCreationTime) {
+  @Test
+  void requiresNoCutoverInAnUpgradedCluster() {
     clusterId = new UUID(1, 1);
-    topicId = Optional.of(hasCreationTime ? createId(200_000) : new UUID(0, 1));
+    topicId = Optional.of(createId(200_000));
+
+    finishPoll(openConsumer(0, "a"));
+
+    assertThat(calls).containsExactly("process a");
+  }
+
+  @Test
+  void stopsAtAMirroredRecordInAnUpgradedCluster() {
+    clusterId = new UUID(1, 1);
+    topicId = Optional.of(new UUID(0, 1));
+    headers.add(CutoverCheck.MIRRORED_HEADER, null);
 
     assertThatThrownBy(() -> finishPoll(openConsumer(0, "a")))
         .isInstanceOf(CutoverRequiredException.class);
-  }
-
-  @Test
-  void requiresNoCutoverInAnUpgradedClusterForRecordsAfterTheConsumersStart() {
-    clusterId = new UUID(1, 1);
-    topicId = Optional.of(new UUID(0, 1));
-    timestamp = Instant.now().plusSeconds(600).toEpochMilli();
-
-    finishPoll(openConsumer(0, "a"));
-
-    assertThat(calls).containsExactly("process a");
-  }
-
-  @Test
-  void requiresNoCutoverInAnUpgradedClusterOfAGroupWithARangeInAnotherPartition() {
-    clusterId = new UUID(1, 1);
-    topicId = Optional.of(new UUID(0, 1));
-    rangeStore.commitSync(Map.of(OTHER_PARTITION, new OffsetAndMetadata(3, "0")));
-
-    finishPoll(openConsumer(0, "a"));
-
-    assertThat(calls).containsExactly("process a");
   }
 
   @ParameterizedTest
