@@ -17,4 +17,15 @@ without their row. So the branch must appear in `recover` before the commit requ
 
 **`XAER_NOTA`** cannot tell a branch that another instance settled from one that an asynchronous replica lost. A marker row could, but it would add a table and a write to every checkout.
 
+**Beside an outbox.** `benchmarks/libraries/JdbcBenchmark.java` with 16 threads in a closed loop, three alternating runs of 8 s. PostgreSQL, four nodes and the load shared
+3 cores, with only the first-tier compiler. Rows and records agreed in every run.
+
+| | Checkouts/s | Until the call returns, p50 / p99 ms | Until the delivery |
+|---|---|---|---|
+| `verdict-jdbc` | 481, 493, 566 | 28–32 / 45–53 | 26–31 / 43–54 |
+| An outbox, polled in batches of 500 | 6,179, 6,108, 5,109 | 2.0–2.3 / 10–14 | 1,435–3,624 / 1,636–4,664 |
+
+The outbox takes ten times the checkouts per connection, because its caller waits for one local commit and its relay batches. Its relay fell behind at that rate.
+Most of `verdict-jdbc`'s time was the cluster's commit on those saturated cores, so this needs a run with a machine for each part.
+
 **Tests:** `JdbcCommitterIT` crashes the application, PostgreSQL and the leaders at each step, and restores a backup under a prepared branch.

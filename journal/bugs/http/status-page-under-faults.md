@@ -1,0 +1,14 @@
+# The status page misreported outages
+
+| It showed | Cause | Fix |
+|---|---|---|
+| Outage and Unknown in turn, without a quorum | Each survey waited for the blockers' owners, and its age included the wait for the controllers | It asks no shard without a quorum, and is dated when it asks the nodes |
+| Twice the rate and then half, beside a paused node | The counters were read later than the survey's time | The same date |
+| Thousands of unknown outcomes per second | Refusals were counted as such | `CallReport.refusedCount` |
+| "under 1 s" for readers of an offline partition, and a p99 of 0.12 ms | Only leaders know blockers; only quick failures ended | "unknown", and no latency without commits |
+| No problem for blocked readers | The page removed it as redundant | It is listed |
+| Equal handles at 390 px | They differ only at their ends | The start is cut instead |
+
+**Open:** a blocker without a `transactional.id` is named by its producer id. The shard does not store a `client.id`.
+
+**Tests:** `HttpIT.showsAnOutageInChromium`, `showsTheStatusPageInChromium`.
