@@ -36,3 +36,29 @@ Compact at 40,000/s, with a switch that changed every 6 s within each run. Cells
 | 1, saturated | 144, at a p50 of 254 ms | 149, at a p50 of 96 ms |
 
 The gain is about 4%. The estimate from the profile was 12%.
+
+## What is left
+
+These runs had one controller and three brokers with one loop each, at 6,000 or 7,000 checkouts/s on four cores of a busy machine. A loop then costs about as much per checkout as on compact.
+
+| Share of the brokers' loops | |
+|---|---|
+| Kernel: sends, receives and polls | 23% |
+| `partition` | 23% |
+| `raft` | 13% |
+| `wal`, mostly copies into and out of the cache | 9% |
+| Netty and the transport | 9% |
+| Fetches | 6% |
+| The codec | 5% |
+
+No method has 2%. Brokers allocate 20 kB per checkout, a third of it copies of the records.
+
+**A single log per replica set would not reach 60 µs.** With 9 partitions instead of 999, the loops took 130 and 158 µs instead of 192 and 176, in two alternating pairs, and ran 30 to 50% more iterations.
+That also removes the cache misses of each partition's own state, which a single log would keep. So it bounds the gain at 10 to 32% of the loops.
+
+**Prefetching did not help, for the second time.** Independent loads do overlap on this machine: 8 ns each, against 152 ns for dependent ones.
+But reading a partition's 60 objects in one pass at the start of each write left the loops at 191 µs with one line per object, and 201 µs with two, against 191 µs.
+So the first accesses to a partition explain less than the profile suggests.
+
+**Checkpoints are unchanged.** Storing a partition's short tail in the checkpoint file would save its segment's fsync. But the cache holds less than the WAL between two checkpoints,
+so under an even load every segment is written anyway. Rarer checkpoints need a recovery that does not load the WAL onto the heap.

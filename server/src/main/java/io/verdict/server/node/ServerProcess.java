@@ -35,7 +35,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class ServerProcess {
   private static final Logger LOG = LoggerFactory.getLogger(ServerProcess.class);
-  private static final int MAX_DEFAULT_LOOP_COUNT = 8;
+  private static final int MAX_BROKER_LOOP_COUNT = 8;
+
+  /** Further loops only divide the batches; see journal/decisions/event-loop-count.md. */
+  private static final int MAX_CONTROLLER_LOOP_COUNT = 2;
+
   private static final int MAX_LOOP_COUNT = 256;
   private static final Duration RESERVE_INTERVAL = Duration.ofSeconds(10);
   private static final Duration DESCRIPTOR_COUNT_INTERVAL = Duration.ofSeconds(2);
@@ -56,7 +60,7 @@ public final class ServerProcess {
     NodeAuthenticator authenticator = security.createAuthenticator(config);
     int maxConnections = settings.getInteger(Setting.MAX_CONNECTIONS, 1, Integer.MAX_VALUE);
     ComponentConfigs components = ComponentConfigs.parseSettings(settings);
-    int loopCount = getLoopCount(settings);
+    int loopCount = getLoopCount(settings, config);
     boolean isEndTxnRetryRequired = settings.getBoolean(Setting.KAFKA_END_TXN_RETRY);
     int maxTransactionTimeoutMillis =
         settings.getInteger(
@@ -177,12 +181,12 @@ public final class ServerProcess {
     return limits;
   }
 
-  private static int getLoopCount(Settings settings) {
+  private static int getLoopCount(Settings settings, NodeConfig config) {
     int loopCount = settings.getInteger(Setting.EVENT_LOOP_COUNT, 0, MAX_LOOP_COUNT);
     int processorCount = Runtime.getRuntime().availableProcessors();
-    return loopCount > 0
-        ? loopCount
-        : Math.max(1, Math.min(MAX_DEFAULT_LOOP_COUNT, (processorCount + 1) / 2));
+    int maxDefaultCount =
+        config.roles().contains(Role.BROKER) ? MAX_BROKER_LOOP_COUNT : MAX_CONTROLLER_LOOP_COUNT;
+    return loopCount > 0 ? loopCount : Math.min(maxDefaultCount, (processorCount + 1) / 2);
   }
 
   /** A broker does not load the native library. */
