@@ -75,7 +75,7 @@ final class HeapMonitor {
     try {
       return new MemoryMeter(
           MemoryMeterStrategies.getInstance().getStrategy(List.of(MemoryMeter.Guess.SPECIFICATION)),
-          type -> isOutsideNode(type) || SINGLETONS.ignore(type),
+          type -> isOutsideNode(type) || isJdkLambda(type) || SINGLETONS.ignore(type),
           Filters.getFieldFilters(true, false, true),
           NoopMemoryMeterListener.FACTORY);
     } finally {
@@ -85,6 +85,11 @@ final class HeapMonitor {
 
   private static long measureBytes(SimulatedNode node) {
     return METER.measureDeep(node.getHeapRoots());
+  }
+
+  /** Jamm cannot read the fields of such an object, for example of a composed comparator. */
+  private static boolean isJdkLambda(@Nullable Class<?> type) {
+    return type != null && type.isHidden() && type.getClassLoader() == null;
   }
 
   /**
