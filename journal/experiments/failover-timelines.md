@@ -1,0 +1,29 @@
+# Where a failover's time goes with Kafka's real consumer
+
+The simulated runs have 5 controllers, 15 brokers, 90 partitions, 1,200 checkouts/s through gateways, three `StockConsumer`s, and the storm's delays and fsync stalls.
+Computation is free, so they show only the protocol's waits. Each fault is followed for 10 s. Figures are checkout latencies in ms, over the faults of one seed.
+
+| Fault | p99 | p99.9 | Longest |
+|---|---|---|---|
+| Paused broker, at the start of release 0.4's work | 927 | 1,155 | 1,472 |
+| The same with the new detector and batched votes | 773 | 1,038 | 1,437 |
+| Killed broker | 624 | 749 | 894 |
+| Paused controller | 598 | 710 | 787 |
+| Killed controller | 537 | 620 | 714 |
+| All controller groups deposed every 3 s, at 600/s | 647 | 797 | 921 |
+
+So the protocol meets 800 and 1,200 ms, and whatever a real run adds is CPU time. The same holds for a 3 s handover: without jitter, its last answer comes 50 ms after the stall.
+
+A paused broker is the slowest case. Its partitions serve after about 500 ms: 250 to detect it, 90 to commit and publish the appointment, and two rounds of 80 for the fence and the term's first entry.
+A resent write then needs a whole commit.
+
+## Tried, without a gain
+
+A follower that learns of an appointment sent its `FenceResponse` unasked, to save a hop. Over 13 kills and 15 pauses without fsync stalls, the mean time until the partitions served went from 302 to 285 ms, and from 430 to 435 ms.
+The likely reason is that the follower often learns of the appointment later than the appointee. It was not kept.
+
+## Not built
+
+- An appointee could inquire about the open transactions during its takeover, and replicate the resent writes together with the term's first entry. Each would save one round of 80 ms.
+- After a kill, a consumer's first metadata request is held only if that broker's loop had a connection to the killed one. Otherwise the answer is stale, and the Java client backs off for 100 ms to 1 s,
+  depending on how many of its earlier answers changed nothing. With 24 lightly loaded brokers, the longest deliveries after two kills took 1.3 and 1.6 s although commits took under 0.6 s. That backoff is the likely cause; those two were not traced.
