@@ -45,6 +45,28 @@ final class NodeStorageTest {
   }
 
   @Test
+  void spacesItsSyncsOnlyWhileTheLoopIsPaced() throws IOException {
+    node.restart(StorageConfig.DEFAULT);
+    assertThat(countSyncsOfAppendsFor100Millis()).isGreaterThan(100);
+
+    node.pacingIntervalNanos = 500_000;
+    assertThat(countSyncsOfAppendsFor100Millis()).isBetween(20L, 52L);
+    assertThat(node.trySync()).isTrue();
+    node.restart(StorageConfig.DEFAULT);
+    assertThat(node.log.getLastIndex()).isEqualTo(2000);
+  }
+
+  private long countSyncsOfAppendsFor100Millis() {
+    long syncCount = node.storage.getMetrics().walSyncCount();
+    for (int append = 0; append < 1000; append++) {
+      node.appendEntries(1);
+      node.store.requestSync();
+      node.simulator.runFor(Duration.ofNanos(100_000));
+    }
+    return node.storage.getMetrics().walSyncCount() - syncCount;
+  }
+
+  @Test
   void idleStorageNeitherWritesNorTakesSnapshots() throws IOException {
     node.restart(StorageConfig.TINY);
     node.commitEntries(20);

@@ -3,6 +3,11 @@ package io.verdict.server.wal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.log.LogEntry;
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.ForwardingLoop;
 import io.verdict.runtime.Disk;
 import io.verdict.server.raft.GroupLog;
 import io.verdict.server.raft.LogReader.EntryRange;
@@ -32,6 +37,7 @@ final class StorageFixture implements GroupLog.Owner {
   LogStore store;
   GroupLog log;
   int snapshotCount;
+  long pacingIntervalNanos;
 
   private final List<LogEntry> stagedEntries = new ArrayList<>();
   private long appliedIndex;
@@ -49,7 +55,19 @@ final class StorageFixture implements GroupLog.Owner {
     stagedEntries.clear();
     process = simulator.startProcess("node", 1);
     process.attachDisk(disk);
-    storage = NodeStorage.open(disk, process, process.getLoops(), config);
+    EventLoop loop =
+        new ForwardingLoop<>(process.getLoops().get(0)) {
+          @Override
+          public long getPacingIntervalNanos() {
+            return pacingIntervalNanos;
+          }
+
+          @Override
+          public Connection connect(Address address, int groupId, ConnectionHandler handler) {
+            throw new UnsupportedOperationException("Storage opens no connection");
+          }
+        };
+    storage = NodeStorage.open(disk, process, List.of(loop), config);
     storage.enableCheckpoints();
     store = storage.getLogStore(0);
     syncedNumber = 0;
