@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.net.EventLoop;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +38,15 @@ public final class BackgroundQueue {
     COMPACTION
   }
 
-  private record Task(long rank, long number, int sizeBytes, Runnable action) {}
-
-  private static final Comparator<Task> ORDER =
-      Comparator.comparingLong(Task::rank).thenComparingLong(Task::number);
+  private record Task(long rank, long number, int sizeBytes, Runnable action)
+      implements Comparable<Task> {
+    @Override
+    public int compareTo(Task other) {
+      return rank != other.rank
+          ? Long.compare(rank, other.rank)
+          : Long.compare(number, other.number);
+    }
+  }
 
   private final EventLoop loop;
   private final LoopLoad load;
@@ -68,7 +72,7 @@ public final class BackgroundQueue {
     this.loop = loop;
     this.load = load;
     for (int index = 0; index < Kind.values().length; index++) {
-      queues.add(new PriorityQueue<>(ORDER));
+      queues.add(new PriorityQueue<>());
     }
     updateNanos = loop.getMonotonicNanos();
     paidNanos = updateNanos;
