@@ -476,9 +476,12 @@ class HttpIT {
         while (servedCount < descriptorLimit && openServedSocket(listener, sockets)) {
           servedCount++;
         }
+        long openCount = sockets.stream().filter(HttpIT::isOpen).count();
 
         // The node's connections to itself count too.
-        assertThat(servedCount).isBetween(descriptorLimit / 2, descriptorLimit * 13 / 16);
+        assertThat((int) openCount).isBetween(descriptorLimit / 2, descriptorLimit * 13 / 16);
+        // An idle connection gives way to a probe, long before its timeout of 30 s.
+        await().atMost(Duration.ofSeconds(10)).until(() -> openServedSocket(listener, sockets));
         await().atMost(Duration.ofMinutes(2)).until(() -> isHealthy(limited));
       } finally {
         process.destroyForcibly().waitFor();
@@ -527,6 +530,16 @@ class HttpIT {
       return socket.getInputStream().read() >= 0;
     } catch (SocketException | SocketTimeoutException refused) {
       return false;
+    }
+  }
+
+  private static boolean isOpen(Socket socket) {
+    try {
+      socket.setSoTimeout(1);
+      socket.getInputStream().readAllBytes();
+      return false;
+    } catch (IOException exception) {
+      return exception instanceof SocketTimeoutException;
     }
   }
 }

@@ -20,10 +20,17 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   /** A decoder retains the input of a whole read cycle while one of its lines is incomplete. */
   private static final int READ_BYTES = 8 << 10;
 
+  /** The uncounted sockets that may wait for the close of an idle connection. */
+  private static final int MAX_EVICTIONS = 8;
+
   private final ClientLimits clientLimits;
+  private int evictionCount;
   private final Semaphore permits = new Semaphore(getMaxConnections());
 
-  ConnectionLimiter(ClientLimits clientLimits) {
+  private final IdleConnections idleConnections;
+
+  ConnectionLimiter(ClientLimits clientLimits, IdleConnections idleConnections) {
+    this.idleConnections = idleConnections;
     this.clientLimits = clientLimits;
   }
 
@@ -32,21 +39,50 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
         Math.min(MAX_CONNECTIONS, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION);
   }
 
+  /** At a limit the longest idle connection gives way, so idle ones cannot block probes. */
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // addListener returns its receiver.
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     Channel channel = (Channel) accepted;
-    if (!permits.tryAcquire()) {
-      channel.unsafe().closeForcibly();
-    } else if (!clientLimits.admitHttpSocket(channel)) {
-      permits.release();
-      channel.unsafe().closeForcibly();
-    } else {
-      channel.closeFuture().addListener(closed -> permits.release());
-      channel
-          .config()
-          .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(1));
-      context.fireChannelRead(channel);
+    if (tryAdmit(context, channel)) {
+      return;
     }
+    Channel idle = evictionCount < MAX_EVICTIONS ? idleConnections.takeOldest() : null;
+    if (idle == null) {
+      channel.unsafe().closeForcibly();
+      return;
+    }
+    evictionCount++;
+    // This listener follows those that release the slot.
+    idle.closeFuture()
+        .addListener(
+            closed ->
+                context
+                    .executor()
+                    .execute(
+                        () -> {
+                          evictionCount--;
+                          if (!tryAdmit(context, channel)) {
+                            channel.unsafe().closeForcibly();
+                          }
+                        }));
+    idle.close();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // addListener returns its receiver.
+  private boolean tryAdmit(ChannelHandlerContext context, Channel channel) {
+    if (!permits.tryAcquire()) {
+      return false;
+    }
+    if (!clientLimits.admitHttpSocket(channel)) {
+      permits.release();
+      return false;
+    }
+    channel.closeFuture().addListener(closed -> permits.release());
+    channel
+        .config()
+        .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(1));
+    context.fireChannelRead(channel);
+    return true;
   }
 }

@@ -59,6 +59,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   private final Semaphore commitPermits = new Semaphore(ConnectionLimiter.getMaxConnections());
 
   private final Semaphore queryPermits = new Semaphore(MAX_PENDING_QUERIES);
+  private final IdleConnections idleConnections = new IdleConnections();
   private final BodyBudget bodyBudget = new BodyBudget(Runtime.getRuntime().maxMemory());
 
   HttpServer(
@@ -85,6 +86,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
       throws IOException {
     Router router =
         new Router(node, new AccessControl(node, authenticator, hostNames), clientProperties);
+    HttpServer server = new HttpServer(router::routeRequest, authenticator);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(
@@ -93,8 +95,8 @@ public final class HttpServer extends ChannelInitializer<Channel> {
                     new DefaultThreadFactory("http", true),
                     NioIoHandler.newFactory()))
             .channel(NioServerSocketChannel.class)
-            .handler(new ConnectionLimiter(clientLimits))
-            .childHandler(new HttpServer(router::routeRequest, authenticator))
+            .handler(new ConnectionLimiter(clientLimits, server.idleConnections))
+            .childHandler(server)
             .bind(listener.host(), listener.port())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -165,11 +167,13 @@ public final class HttpServer extends ChannelInitializer<Channel> {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+      idleConnections.addConnection(context.channel());
       restartTimeout(context);
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+      idleConnections.removeConnection(context.channel());
       timeout.cancel(false);
     }
 
@@ -186,6 +190,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
         throw excess;
       }
       requestPending = true;
+      idleConnections.removeConnection(context.channel());
       if (message.decoderResult().isFailure()) {
         FullHttpResponse response = describeDecoderFailure(message).toNettyResponse();
         HttpUtil.setKeepAlive(response, false);
@@ -215,6 +220,9 @@ public final class HttpServer extends ChannelInitializer<Channel> {
               written -> {
                 request.memory().releaseMemory();
                 requestPending = false;
+                if (context.channel().isActive()) {
+                  idleConnections.addConnection(context.channel());
+                }
               });
     }
 

@@ -196,7 +196,9 @@ class HttpServerTest {
   @Test
   void leavesFileDescriptorsForFilesAndOtherNodes() {
     EmbeddedChannel listener =
-        new EmbeddedChannel(new ConnectionLimiter(new ClientLimits(100, 0, 1 << 30, 256, 147)));
+        new EmbeddedChannel(
+            new ConnectionLimiter(
+                new ClientLimits(100, 0, 1 << 30, 256, 147), new IdleConnections()));
     for (int index = 0; index < 16; index++) {
       listener.writeInbound(new EmbeddedChannel());
     }
