@@ -199,6 +199,22 @@ class CongestionTest extends SimulatedClientFixture {
   }
 
   @Test
+  void commitsTheFirstBurstOfAProducerOnColdNodes() {
+    reduceShardCredit();
+    cluster.holdFilter = CommitTransaction.class::isInstance;
+
+    List<CompletableFuture<Outcome>> calls = new ArrayList<>();
+    for (int step = 0; step < 1_000; step++) {
+      calls.addAll(startKeyedCalls(producer, "step-" + step, step < 100 ? 9 : 0));
+      cluster.deliverOldestHeldRequest();
+      runForMillis(1);
+    }
+    cluster.deliverHeldRequests();
+
+    assertThat(calls).hasSize(900).allMatch(call -> awaitResult(call) instanceof Committed);
+  }
+
+  @Test
   void grantsTheLargestRecordUnderLoad() {
     reduceShardCredit();
 
@@ -241,6 +257,24 @@ class CongestionTest extends SimulatedClientFixture {
     assertThat(calls).allMatch(call -> call.getNow(null) instanceof Committed);
     // A burst of 2, and then one resend per second.
     assertThat(cluster.getRequests(BrokerMessage.Write.class)).hasSizeBetween(301, 305);
+  }
+
+  @Test
+  void resendsNoAcceptedWriteAfterARefusal() {
+    cluster.holdFilter = CommitTransaction.class::isInstance;
+    startCommits(20);
+    runForMillis(10);
+    AtomicInteger writeCount = new AtomicInteger();
+    cluster.errorInjector =
+        message ->
+            message instanceof BrokerMessage.Write && writeCount.getAndIncrement() == 0
+                ? ErrorCode.OVERLOADED
+                : ErrorCode.NONE;
+
+    startCommits(5);
+    runForMillis(100);
+
+    assertThat(writeCount).hasValue(10);
   }
 
   @Test

@@ -76,9 +76,6 @@ class ProducerLivenessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The first change of gateway sends the record again",
-      withExceptions = AssertionError.class)
   void commitsARecordWhoseTransferTakesMostOfTheCommitTimeout() {
     assertCommitsOnASharedUplink(ofSeconds(5));
   }
@@ -89,9 +86,6 @@ class ProducerLivenessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "slow-uplink-large-write-never-completes",
-      withExceptions = AssertionError.class)
   void flushesALongBacklogOnASlowUplink() {
     assertFlushesOnASharedUplink(ofSeconds(4));
   }

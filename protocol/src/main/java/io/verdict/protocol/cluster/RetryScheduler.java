@@ -354,8 +354,7 @@ public final class RetryScheduler implements ClusterView.Listener {
   private void startTimeout(Request request, long nowNanos) {
     removeOverloadedRequest(request);
     request.isBackingOff = false;
-    long maxNanos = getTiming().getMaxResendNanos();
-    request.timeoutStartNanos = nowNanos + Math.min(transferNanos.getAsLong(), maxNanos);
+    request.timeoutStartNanos = nowNanos + transferNanos.getAsLong();
     setDueTime(request, computeTimeoutEndNanos(request));
   }
 

@@ -199,7 +199,10 @@ public sealed interface GatewayMessage extends Message {
     }
   }
 
-  /** Follows the first {@code messageCount} votes and inquiries of a connection. Wire version 3. */
+  /**
+   * Follows the first {@code messageCount} votes and inquiries of a connection. Only release 0.3.0
+   * sends it.
+   */
   @Tag(40)
   record ProbeBacklog(long messageCount) implements GatewayMessage, NodeOnly {}
 
@@ -213,7 +216,7 @@ public sealed interface GatewayMessage extends Message {
 
   /**
    * Tells the sender of a {@link VotingWrite} that its vote is behind a backlog, and that it should
-   * refuse new transactions of {@code shard} for {@code pauseMillis}. Wire version 3.
+   * refuse new transactions of {@code shard} for {@code pauseMillis}. Only release 0.3.0 sends it.
    */
   @Tag(42)
   record ShardOverloaded(int shard, int pauseMillis) implements GatewayMessage {}

@@ -13,7 +13,25 @@ public record CreditTiming(Timing base) {
 
   /** Returns the credit time of a saturated loop, which still fills its batches. */
   public long getMinCreditNanos() {
-    return getResponseNanos();
+    return getResponseNanos() * 9 / 10;
+  }
+
+  /**
+   * Returns the least that a producer keeps while its demand has not risen. The load is then the
+   * backlog of a failure, and a lower limit would slow its drain on a slow network.
+   */
+  public long getRecoveryCreditNanos() {
+    return 2 * getDurableResponseNanos() + 2 * getResponseNanos();
+  }
+
+  /**
+   * Returns the least credit time on a network with round trips of {@code networkDelayNanos}. One
+   * below the latency of a commit without a queue would reduce the throughput without end. The
+   * minimum credit time covers a delay of 15 ms.
+   */
+  public long getPathCreditNanos(long networkDelayNanos) {
+    long excessNanos = Math.max(0, networkDelayNanos - getMinCreditNanos() / 12);
+    return Math.min(getMinCreditNanos() + 20 * excessNanos, getRecoveryCreditNanos());
   }
 
   /** Returns the most that a destination keeps while calls are refused, whatever it grants. */

@@ -21,29 +21,14 @@ public record TransactionTiming(Timing timing) {
     return 2 * timing.getDurableResponseNanos();
   }
 
-  /** Returns the iteration time of a controller's loop above which brokers send it less. */
+  /** Returns the queue delay of a controller's loop above which brokers send it less. */
   public long getCongestionDelayNanos() {
-    return timing.getProcessPauseNanos();
+    return timing.getProcessPauseNanos() / 2;
   }
 
-  /** Returns for how long after such an iteration a controller counts as congested. */
+  /** Returns for how long after such a delay a controller counts as congested. */
   public long getCongestionMemoryNanos() {
     return 2 * timing.getDurableResponseNanos();
-  }
-
-  /** Returns the age of undecided votes at which a congested shard may be overloaded. */
-  public long getMaxVoteAgeNanos() {
-    return 2 * timing.getDurableResponseNanos();
-  }
-
-  /** Returns the time in which an overloaded shard should be able to decide its backlog. */
-  public long getTargetBacklogNanos() {
-    return 3 * timing.getDurableResponseNanos();
-  }
-
-  /** Returns the longest time for which one report of an overloaded shard stops a producer. */
-  public long getMaxAdmissionPauseNanos() {
-    return PromiseLimits.COMMIT_NANOS / 3;
   }
 
   /** Returns by how much the outcome of a later transaction may overtake that of an earlier one. */

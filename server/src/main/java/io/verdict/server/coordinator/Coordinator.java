@@ -55,11 +55,14 @@ import io.verdict.protocol.message.CoordinatorMessage.VerifyTransaction;
 import io.verdict.protocol.message.DecisionReadMessage.DecisionRead;
 import io.verdict.protocol.message.DecisionReadMessage.DeferralMarks;
 import io.verdict.protocol.message.DecisionReadMessage.MarkHorizon;
+import io.verdict.protocol.message.GatewayMessage.BacklogReport;
+import io.verdict.protocol.message.GatewayMessage.ProbeBacklog;
 import io.verdict.protocol.message.HealthMessage.FindTransactionalId;
 import io.verdict.protocol.message.HealthMessage.TransactionalIdResult;
 import io.verdict.protocol.message.LossMessage;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
@@ -146,7 +149,17 @@ public final class Coordinator {
     setTargetVoters(description);
     registerTransactionHandlers(context.dispatcher());
     new VoteCollector(context, brokers).registerHandlers();
-    new BacklogReporter(context).registerHandlers();
+    long congestionDelayNanos =
+        new TransactionTiming(context.cluster().getTiming()).getCongestionDelayNanos();
+    context
+        .dispatcher()
+        .register(
+            ProbeBacklog.class,
+            (broker, probe) ->
+                broker.send(
+                    new BacklogReport(
+                        probe.messageCount(),
+                        context.load().getQueueDelayNanos() > congestionDelayNanos)));
     registerKeyHandlers(context.dispatcher());
     registerProducerHandlers(context.dispatcher());
     registerShardHandlers(context.dispatcher());

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.timing.CreditTiming;
 import io.verdict.server.raft.LogStore;
+import io.verdict.server.raft.health.PeerMonitor;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MemoryUse;
 
@@ -37,9 +38,13 @@ public final class CreditIssuer {
   /** A longer sync per byte of pending writes is the disk's latency, and no queue. */
   private static final long MAX_SYNC_NANOS_PER_BYTE = 20;
 
+  /** Each end waits to read a message, and then for its flush. */
+  private static final int WAITS_PER_ROUND_TRIP = 4;
+
   private final LoopContext context;
   private final ClusterClient cluster;
   private final LogStore logStore;
+  private final PeerMonitor peers;
   private final CreditTiming timing;
   private long creditNanos;
   private long reportedCreditNanos;
@@ -47,17 +52,20 @@ public final class CreditIssuer {
 
   private double syncDelayNanos;
 
-  private CreditIssuer(LoopContext context, ClusterClient cluster, LogStore logStore) {
+  private CreditIssuer(
+      LoopContext context, ClusterClient cluster, LogStore logStore, PeerMonitor peers) {
     this.context = context;
     this.cluster = cluster;
     this.logStore = logStore;
+    this.peers = peers;
     timing = new CreditTiming(cluster.getTiming());
     creditNanos = timing.getMaxCreditNanos();
     reportedCreditNanos = creditNanos;
   }
 
-  public static void startIssuer(LoopContext context, ClusterClient cluster, LogStore logStore) {
-    CreditIssuer issuer = new CreditIssuer(context, cluster, logStore);
+  public static void startIssuer(
+      LoopContext context, ClusterClient cluster, LogStore logStore, PeerMonitor peers) {
+    CreditIssuer issuer = new CreditIssuer(context, cluster, logStore, peers);
     context
         .loop()
         .scheduleRepeating(
@@ -67,6 +75,9 @@ public final class CreditIssuer {
   private void updateCredit() {
     sampleSyncDelay();
     creditNanos = Math.min(computeCreditNanos(), (long) (creditNanos * MAX_GROWTH_PER_CHECK));
+    if (creditNanos < timing.getRecoveryCreditNanos()) {
+      creditNanos = Math.max(creditNanos, timing.getPathCreditNanos(estimateNetworkDelayNanos()));
+    }
     checksSinceReport++;
     if (creditNanos == timing.getMaxCreditNanos()) {
       reportedCreditNanos = creditNanos;
@@ -77,6 +88,16 @@ public final class CreditIssuer {
       cluster.setCreditMillis((int) NANOSECONDS.toMillis(creditNanos));
       cluster.pollControllers();
     }
+  }
+
+  /** Returns the median round trip to the peers, without the waits in both event loops. */
+  private long estimateNetworkDelayNanos() {
+    long[] roundTripsNanos =
+        peers.getPeerIds().stream().mapToLong(peers::getRoundTripNanos).sorted().toArray();
+    return roundTripsNanos.length == 0
+        ? 0
+        : roundTripsNanos[(roundTripsNanos.length - 1) / 2]
+            - WAITS_PER_ROUND_TRIP * context.load().getQueueDelayNanos();
   }
 
   private void sampleSyncDelay() {

@@ -309,7 +309,7 @@ public final class Node {
             context, directory, positions, identityWorker, config.advertisedListener());
     new RollbackReporter(context, directory, identityWorker, founding.shardCount());
     LogStore logStore = directory.getStorage().getLogStore(loopIndex);
-    CreditIssuer.startIssuer(context, cluster, logStore);
+
     new HealthRequests(
             loopQueries,
             logStore,
@@ -319,6 +319,7 @@ public final class Node {
         .registerHandlers();
     RaftHost raft = new RaftHost(context, logStore, rollbackDetector, components.raft());
 
+    CreditIssuer.startIssuer(context, cluster, logStore, raft.getPeerMonitor());
     fence.setConflictListener(rollbackDetector::recordConflict);
     raft.setOtherLoopStallSource(() -> loopWatchdog.getStallNanos(loopIndex));
     raft.setNodeUtilizationSource(

@@ -90,7 +90,9 @@ public final class AdmissionQueue {
       backlogStartNanos = loop.getMonotonicNanos();
     }
     entries.addLast(entry);
-    waitingBytes += entry.computeCostBytes();
+    long costBytes = entry.computeCostBytes();
+    waitingBytes += costBytes;
+    credits.recordDemand(costBytes);
     drainEntries();
   }
 
@@ -154,7 +156,7 @@ public final class AdmissionQueue {
     if (shortage.isOverloaded()
         || credits.isTotalOverloaded()
         || waitNanos >= timing.getMaxWaitNanos(shortage.getCreditNanos())
-        || (shortage.isReduced() && exceedsThroughput(waitNanos))) {
+        || (shortage.isReduced() && credits.hasSteadyDemand() && exceedsThroughput(waitNanos))) {
       return true;
     }
     if (credits.isPartOfGeneralStall(shortage)) {
@@ -163,14 +165,15 @@ public final class AdmissionQueue {
     Entry newest = entries.getLast();
     return nowNanos - backlogStartNanos >= timing.getStandingBacklogNanos()
         && (credits.findShortage(newest.shard(), newest.records()) == null
-            || (nowNanos - newest.startNanos() < DEMAND_MARGIN_NANOS
-                && exceedsThroughput(waitNanos)));
+            || exceedsThroughput(waitNanos));
   }
 
-  /** After a failover the queue drains by itself, but not if the demand has risen. */
+  /** After a failover or a single burst the queue drains by itself, but not at a higher demand. */
   private boolean exceedsThroughput(long waitNanos) {
+    long arrivalSpanNanos = entries.getLast().startNanos() - entries.getFirst().startNanos();
     long arrivedBytes = waitingBytes - entries.getFirst().computeCostBytes();
-    return arrivedBytes
-        > MAX_DEMAND_FACTOR * credits.estimateServedBytes(waitNanos + DEMAND_MARGIN_NANOS);
+    return 2 * arrivalSpanNanos >= waitNanos
+        && arrivedBytes
+            > MAX_DEMAND_FACTOR * credits.estimateServedBytes(waitNanos + DEMAND_MARGIN_NANOS);
   }
 }

@@ -57,6 +57,9 @@ final class CreditAccount {
   private double limitBytes;
   private long overloadEndNanos = Long.MIN_VALUE;
 
+  /** Whether the reduced grant applies in full, since the recovery credit did not suffice. */
+  private boolean hasConfirmedLoad;
+
   /** The credit that is left during an overload, and otherwise the maximum. */
   private volatile long availableBytes = Long.MAX_VALUE;
 
@@ -93,6 +96,10 @@ final class CreditAccount {
     return Math.max(recentThroughput, lastingThroughput);
   }
 
+  double getLastingThroughput() {
+    return lastingThroughput;
+  }
+
   /** Returns a measure of this account's part of the producer's work. */
   double getWeight() {
     return getThroughput() + inFlightBytes / THROUGHPUT_MEMORY_NANOS;
@@ -111,23 +118,41 @@ final class CreditAccount {
     return isReduced;
   }
 
-  /** Must precede {@link #hasCredit} and the methods about overloads. */
-  void updateLimit(long poolShareBytes, CreditTiming timing, long nowNanos) {
+  /**
+   * Must precede {@link #hasCredit} and the methods about overloads.
+   *
+   * @param hasExcessDemand whether the producer wants more than the cluster has served it
+   */
+  void updateLimit(
+      long poolShareBytes, boolean hasExcessDemand, CreditTiming timing, long nowNanos) {
     advanceTime(nowNanos);
     long maxCreditNanos = timing.getMaxCreditNanos();
-    // A bottleneck that no node reports, such as the uplink, still gets a bounded queue.
+    long recoveryNanos = timing.getRecoveryCreditNanos();
+    hasConfirmedLoad =
+        creditNanos < recoveryNanos
+            && (hasConfirmedLoad
+                || isOverloaded()
+                || inFlightBytes > getThroughput() * (double) recoveryNanos + poolShareBytes);
     long effectiveNanos =
-        isOverloaded() ? Math.min(creditNanos, timing.getOverloadedCreditNanos()) : creditNanos;
+        hasExcessDemand || hasConfirmedLoad ? creditNanos : Math.max(creditNanos, recoveryNanos);
+    if (isOverloaded()) {
+      // A bottleneck that no node reports, such as the uplink, still gets a bounded queue.
+      effectiveNanos = Math.min(effectiveNanos, timing.getOverloadedCreditNanos());
+    }
     isReduced = effectiveNanos < maxCreditNanos / 2;
     double poolThroughput = poolShareBytes / POOL_NANOS;
     if (scope == Scope.DESTINATION) {
       // A loaded destination is one of several that divide the pool share.
       limitBytes =
-          (getThroughput() + poolThroughput * effectiveNanos / maxCreditNanos) * effectiveNanos;
+          (getThroughput() + poolThroughput * creditNanos / maxCreditNanos) * effectiveNanos;
     } else {
       limitBytes = meanInFlightBytes + getThroughput() * HEADROOM_NANOS + poolShareBytes;
       if (isReduced) {
-        limitBytes = Math.min(limitBytes, (getThroughput() + poolThroughput) * effectiveNanos);
+        limitBytes =
+            Math.min(
+                limitBytes,
+                getThroughput() * effectiveNanos
+                    + poolThroughput * Math.min(creditNanos, effectiveNanos));
       }
     }
     if (!isReduced) {
@@ -161,9 +186,12 @@ final class CreditAccount {
     }
   }
 
+  boolean isStalled() {
+    return updateNanos > progressNanos + STALL_NANOS;
+  }
+
   boolean hasStalledWith(CreditAccount other) {
-    long stallNanos = progressNanos + STALL_NANOS;
-    return updateNanos > stallNanos && other.answerNanos <= stallNanos;
+    return isStalled() && other.answerNanos <= progressNanos + STALL_NANOS;
   }
 
   /** Returns whether calls without credit are refused without a wait. */

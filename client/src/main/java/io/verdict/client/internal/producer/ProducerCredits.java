@@ -35,6 +35,11 @@ public final class ProducerCredits {
   /** For a gateway of release 0.3.0, which has no pool. */
   private static final long DEFAULT_POOL_SHARE_BYTES = 1 << 20;
 
+  private static final double DEMAND_NANOS = (double) MILLISECONDS.toNanos(500);
+
+  /** With the pool share, it exceeds the fluctuation of Poisson arrivals. */
+  private static final double EXCESS_DEMAND_FACTOR = 1.4;
+
   /** What one flush has taken from one account. */
   record Charge(CreditAccount account, long costBytes) {}
 
@@ -55,6 +60,14 @@ public final class ProducerCredits {
   private CreditTiming timing;
   private long poolShareBytes = DEFAULT_POOL_SHARE_BYTES;
   private boolean hasReducedCredit;
+  private long grantNanos;
+
+  /** The work that has arrived, with a weight that falls in {@link #DEMAND_NANOS}. */
+  private double demandBytes;
+
+  private long demandNanos;
+  private long demandStartNanos;
+  private boolean hasExcessDemand;
 
   ProducerCredits(Clock clock, GatewayClient view, int shardCount) {
     this.clock = clock;
@@ -157,12 +170,35 @@ public final class ProducerCredits {
     return null;
   }
 
+  /** Counts work that has reached the event loop. */
+  void recordDemand(long costBytes) {
+    long nowNanos = clock.getMonotonicNanos();
+    demandBytes =
+        demandBytes * DEMAND_NANOS / (DEMAND_NANOS + (double) (nowNanos - demandNanos)) + costBytes;
+    if (nowNanos - demandNanos > timing.getMaxCreditNanos()) {
+      demandStartNanos = nowNanos;
+    }
+    demandNanos = nowNanos;
+    hasExcessDemand =
+        demandBytes
+            > EXCESS_DEMAND_FACTOR * total.getLastingThroughput() * DEMAND_NANOS + poolShareBytes;
+  }
+
+  /** Returns whether work has arrived for long enough that the throughput shows a capacity. */
+  boolean hasSteadyDemand() {
+    return demandNanos - demandStartNanos >= timing.getStandingBacklogNanos();
+  }
+
   boolean hasLeaderCredit(int groupId) {
     return hasCredit(getLeaderAccount(groupId));
   }
 
   /** Records that a call got no credit from {@code account}. */
   void markOverloaded(CreditAccount account) {
+    // A queue that no node has reported may be one that all calls share.
+    if (account != total && !account.isReduced() && !account.isStalled()) {
+      markOverloaded(total);
+    }
     account.markOverloaded(timing.getOverloadMemoryNanos());
     if (!overloadedAccounts.contains(account)) {
       overloadedAccounts.add(account);
@@ -217,24 +253,37 @@ public final class ProducerCredits {
   void applyGrants(GatewayStatus status) {
     poolShareBytes =
         status.poolShareBytes() > 0 ? status.poolShareBytes() : DEFAULT_POOL_SHARE_BYTES;
+    long elapsedNanos = clock.getMonotonicNanos() - grantNanos;
+    grantNanos += elapsedNanos;
     CreditTiming previousTiming = timing;
     timing = new CreditTiming(view.getTiming().base());
     if (status.grants().isEmpty() && !hasReducedCredit && timing.equals(previousTiming)) {
       return;
     }
-    hasReducedCredit = !status.grants().isEmpty();
+
     long maxNanos = timing.getMaxCreditNanos();
     brokersByLoop.values().forEach(account -> account.setCreditNanos(maxNanos));
-    shards.forEach(account -> account.setCreditNanos(maxNanos));
+
     for (CreditGrant grant : status.grants()) {
       loopCountsByNodeId.put(grant.nodeId(), grant.loopCount());
       getLoopAccount(grant.nodeId(), grant.loopIndex())
           .setCreditNanos(MILLISECONDS.toNanos(grant.creditMillis()));
     }
+    long[] grantedNanos = new long[shards.size()];
+    Arrays.fill(grantedNanos, maxNanos);
     for (QuorumLease lease : status.shards()) {
       if (lease.creditMillis() > 0) {
-        shards.get(lease.shard()).setCreditNanos(MILLISECONDS.toNanos(lease.creditMillis()));
+        grantedNanos[lease.shard()] = MILLISECONDS.toNanos(lease.creditMillis());
       }
+    }
+    // A shard's new leader inherits the backlog before it has measured any load.
+    double maxGrowth = 1 + Math.min(1, (double) elapsedNanos / timing.getStandingBacklogNanos());
+    hasReducedCredit = !status.grants().isEmpty();
+    for (int shard = 0; shard < grantedNanos.length; shard++) {
+      CreditAccount account = shards.get(shard);
+      account.setCreditNanos(
+          Math.min(grantedNanos[shard], (long) (account.getCreditNanos() * maxGrowth)));
+      hasReducedCredit |= account.getCreditNanos() < maxNanos;
     }
     total.setCreditNanos(
         Math.min(findMedianCreditNanos(shards), findMedianCreditNanos(brokersByLoop.values())));
@@ -266,7 +315,8 @@ public final class ProducerCredits {
   }
 
   private void updateAccount(CreditAccount account) {
-    account.updateLimit(poolShareBytes, timing, clock.getMonotonicNanos());
+    account.updateLimit(
+        poolShareBytes, hasExcessDemand || total.isOverloaded(), timing, clock.getMonotonicNanos());
   }
 
   private void updateOverloadedBrokers() {

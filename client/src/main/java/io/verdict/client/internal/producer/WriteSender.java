@@ -56,7 +56,7 @@ final class WriteSender {
   /** {@code logTimeMillis} is an estimate for {@link WriteSequences#CLOCK_SHARD}. */
   void addWrite(Write write, long nowNanos, long logTimeMillis) {
     // The queue's timeout includes the transfer of these bytes.
-    view.addUnacknowledgedBytes(requireNonNull(write.batch).length);
+    write.transfer = view.uplink.startTransfer(requireNonNull(write.batch).length, nowNanos);
     Queue queue = queueByGroup.get(write.groupId);
     if (queue == null) {
       write.sequence = Math.max(unusedSequence, WriteSequences.fromLogTime(logTimeMillis));
@@ -97,7 +97,7 @@ final class WriteSender {
     if (write.batch == null) {
       return;
     }
-    view.addUnacknowledgedBytes(-write.batch.length);
+    view.uplink.endTransfer(write.batch.length);
     write.batch = null;
     Queue queue = queueByGroup.get(write.groupId);
     boolean wasOldest = queue.writes.getFirst() == write;
@@ -112,6 +112,14 @@ final class WriteSender {
     }
   }
 
+  /** As {@link #finishWrite}, for a write that its leader has stored. */
+  void acknowledgeWrite(Write write) {
+    if (write.batch != null) {
+      view.uplink.recordDelivery(requireNonNull(write.transfer), loop.getMonotonicNanos());
+      finishWrite(write);
+    }
+  }
+
   void receiveResponse(BrokerMessage.WriteResponse response) {
     Queue queue = queueByGroup.get(response.groupId());
     Write write = queue == null ? null : queue.findPendingWrite(response.writeSequence());
@@ -120,11 +128,11 @@ final class WriteSender {
     }
     ErrorCode error = response.error();
     if (error == ErrorCode.NONE) {
-      finishWrite(write);
+      acknowledgeWrite(write);
       listener.onWriteAcknowledged(write, response.baseOffset());
     } else if (isRetriable(error)) {
       write.transaction.lastError = error;
-      queue.firstUnsentSequence = 0;
+      queue.recordRefusal(write, error);
       retries.receiveRefusal(queue, error);
     } else if (error == ErrorCode.SEQUENCE_EXPIRED) {
       // Only a new queue can skip to a current sequence.
@@ -186,6 +194,8 @@ final class WriteSender {
     /** The writes from this sequence on wait for the end of a backoff. */
     long firstUnsentSequence;
 
+    private long lastRefusedSequence = Long.MIN_VALUE;
+
     /** The direct connection that carried the latest write, or null for the gateway. */
     @Nullable Connection leader;
 
@@ -231,6 +241,14 @@ final class WriteSender {
         }
       }
       return true;
+    }
+
+    /** The earlier writes were accepted, unless a gap shows that one of them was lost. */
+    void recordRefusal(Write refused, ErrorCode error) {
+      boolean isUnexplainedGap =
+          error == ErrorCode.OUT_OF_ORDER_WRITE && refused.sequence != lastRefusedSequence + 1;
+      lastRefusedSequence = refused.sequence;
+      firstUnsentSequence = isUnexplainedGap ? 0 : Math.min(firstUnsentSequence, refused.sequence);
     }
 
     @Nullable Write findPendingWrite(long sequence) {

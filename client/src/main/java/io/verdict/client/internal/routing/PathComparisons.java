@@ -99,7 +99,7 @@ final class PathComparisons {
     return comparison != null && comparison.standbyRoundTripNanos != UNANSWERED;
   }
 
-  boolean isInCooldown() {
+  private boolean isInCooldown() {
     return clock.getActiveNanos() < cooldownEndNanos;
   }
 

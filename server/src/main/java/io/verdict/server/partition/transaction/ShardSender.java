@@ -123,7 +123,7 @@ public final class ShardSender implements ClusterView.Listener {
   }
 
   /** Returns whether the shard's leader has recently reported that it is short of CPU. */
-  boolean isCongested(int shard) {
+  private boolean isCongested(int shard) {
     CongestionWindow window = windows.get(findConnection(new Route(Kind.VOTE, shard)));
     return window != null && window.isCongested();
   }

@@ -6,14 +6,12 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage.WriteResponse;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
 import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
-import io.verdict.protocol.message.GatewayMessage.ShardOverloaded;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.GatewayMessage.WriteVote;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.timing.PromiseLimits;
-import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.log.PartitionTransaction;
@@ -22,9 +20,6 @@ import io.verdict.server.runtime.MemoryBudget;
 import io.verdict.server.runtime.MemoryUse;
 import io.verdict.server.runtime.MessageDispatcher;
 import java.util.ArrayDeque;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2LongHashMap;
@@ -46,7 +41,7 @@ public final class VoteSender implements ClusterView.Listener {
     final int shard;
     final @Nullable PartitionTransaction transaction;
     final WriteVote vote;
-    final VoteBacklog backlog;
+
     final long castTick = tickCount;
 
     /** The tick of the first transmission, or else {@link #castTick}. */
@@ -65,7 +60,7 @@ public final class VoteSender implements ClusterView.Listener {
       this.shard = vote.transactionId().shard();
       this.transaction = transaction;
       this.vote = vote;
-      this.backlog = getBacklog(shard);
+
       this.isFirst = transaction != null && transaction.isOpen() && !transaction.hasVoted;
     }
 
@@ -112,7 +107,6 @@ public final class VoteSender implements ClusterView.Listener {
   /** By shard, the latest tick in which a vote was sent whose transaction is decided. */
   private final Long2LongHashMap progressTickByShard = new Long2LongHashMap(-1);
 
-  private final Map<Integer, VoteBacklog> backlogsByShard = new TreeMap<>();
   private long tickCount;
 
   /** The calls of the votes that were cast before this tick have ended. */
@@ -176,17 +170,6 @@ public final class VoteSender implements ClusterView.Listener {
     }
   }
 
-  private VoteBacklog getBacklog(int shard) {
-    return backlogsByShard.computeIfAbsent(shard, unused -> new VoteBacklog());
-  }
-
-  private void reportOverload(Connection producer, int shard) {
-    long pauseNanos = getBacklog(shard).getPauseNanos();
-    if (pauseNanos > 0 && producer.isOpen()) {
-      producer.send(new ShardOverloaded(shard, (int) TimeUnit.NANOSECONDS.toMillis(pauseNanos)));
-    }
-  }
-
   private void sendVote(SentVote sent) {
     sender.sendMessage(ShardSender.Kind.VOTE, sent.shard, sent);
   }
@@ -200,20 +183,13 @@ public final class VoteSender implements ClusterView.Listener {
     for (SentVote sent : sentVotes) {
       if (sent.decisionTick == UNDECIDED && !isUndecided(sent)) {
         sent.decisionTick = tickCount;
-        sent.backlog.countDecidedVote();
+
         if (sent.isFirst) {
           progressTickByShard.put(
               sent.shard, Math.max(progressTickByShard.get(sent.shard), sent.sendTick));
         }
-      } else if (sent.decisionTick == UNDECIDED
-          && (!sent.isSent || sent.sendTick >= progressTickByShard.get(sent.shard))) {
-        // A vote that the shard has passed waits for another partition instead.
-        sent.backlog.countPendingVote(tickCount - sent.castTick);
       }
     }
-    TransactionTiming timing = new TransactionTiming(context.cluster().getTiming());
-    backlogsByShard.forEach(
-        (shard, backlog) -> backlog.completeTick(timing, sender.isCongested(shard)));
     expiredTick =
         tickCount - PromiseLimits.COMMIT_NANOS / context.cluster().getTiming().getRoundTripNanos();
     Predicate<SentVote> isObsolete =
@@ -264,7 +240,7 @@ public final class VoteSender implements ClusterView.Listener {
                 peer.principal(),
                 peer.wireVersion(),
                 response.groupId()));
-        votes.reportOverload(producer, transactionId.shard());
+
       } else {
         producer.send(message);
       }
