@@ -29,3 +29,7 @@ record always starts first, so that cannot deadlock.
 |---|---|---|---|
 | `KafkaConsumer`, which claims nothing | 1,999 | 19 / 40 | 232 / 279 |
 | `AtMostOnceConsumer` | 2,005 | 39 / 88 | 292 / 499 |
+
+These are single runs on saturated cores. The polling thread blocks for four round trips at each commit, and starts no call meanwhile; that is the first suspect for the p99.
+
+After `kill -9` of one of two consumers at 150 orders/s, the other resumed in 6.8 s and reconciled 15 orders.
