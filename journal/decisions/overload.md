@@ -1,5 +1,7 @@
 # Overload
 
+Release 0.4.0 replaces these limits with [credits](credits.md).
+
 ## Problem
 
 With a ramp to 130,000/s on the compact setup, whose peak is about 85,000/s, nothing was refused. The only

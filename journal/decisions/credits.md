@@ -1,0 +1,68 @@
+# Credits
+
+## Problem
+
+Release 0.3.0 [inferred overload from latency](overload.md). It counted calls and never bytes, and let every producer keep 64 calls. With hedged calls or
+20 KB records, five times the peak left 39% and 15% of the goodput in the short simulations, and real clusters stayed down.
+
+Two demands conflict. Under overload, about 0.2 s of the throughput may be in flight. Under `failures`, 0.5 to 1.5 s must be, and nothing may be refused.
+
+## Decision
+
+An event loop grants a **credit time**, and a producer may have that much of its own answered throughput in flight there, plus a share of its gateway's pool of 512 KiB.
+So the sum of all credits is the credit time's worth of what the cluster has served, plus the pools, for any number of producers. The one exception is that any credit admits
+one call of any size. Its excess becomes a debt, which the producer repays by pausing.
+
+| Part | Rule | Reason |
+|---|---|---|
+| Grant | 180 ms ÷ saturation³, at most 3 s; it doubles at most once a second | A window of 180 ms still fills the batches |
+| Saturation | the loop's queue delay × its utilization ÷ 4 ms; the mean wait for syncs ÷ 40 ms; or 1 with a backlogged log or half-used budget | See below |
+| Transport | `Poll`, `Announcement` and `GatewayStatus`, only while a grant is reduced | Every controller has the table, so an election loses nothing |
+| Growth | work in flight may exceed its mean by 300 ms of the throughput | It limits a step during the 300 ms that a grant travels |
+| Waiting | a call without credit waits before it has a transaction, in call order | A refusal then needs no abort, and a burst is only paced |
+| Refusal | once waiting calls arrive 25% faster than they are answered, or block others for 1 s | A failover's backlog drains by itself |
+
+| Option | Assessment |
+|---|---|
+| Each destination divides a fixed window among reported demands | With 10,000 producers and 60 brokers, a share is 0.06 calls, and Poisson arrivals exceed any such share. Not built |
+| Rates instead of windows | They need the capacity in advance, and stop nothing during a stall. Not built |
+| An admission probability per destination | A caller that retries without a backoff defeats it. Not built |
+
+## What failed
+
+Real figures are single runs on 32 shared cores, each on a later build, so no row is the gain of one change.
+
+| Design | Result |
+|---|---|
+| The queue delay alone as the signal | The stand-in under `failures` has a median delay of 8 ms, and the medium setup under overload 13 ms. The stand-in was throttled to 33,000/s. Times the utilization, they are 1.3 and 6 ms |
+| Applying every grant at once | Under the storm a commit takes 400 ms without any queue, so a credit time of 200 ms shrinks the throughput without end. The stand-in had 2.4 million refusals and a p99 of 4.9 s |
+| A floor of 1.4 s while a producer's demand has not risen (kept) | Not enough alone. Collections keep grants near 450 ms at half the peak, so the medium setup under `failures` had 114,000 refusals and a p99 of 1.9 s. The stand-in, on a host that withheld CPU, had 4.6 million and 10.7 s. The grant now also has a floor that follows the peers' round trip |
+| Applying that floor to the pool share too | 20 producers put 90 calls each into a saturated shard, and they timed out |
+| Refusing whenever a loaded node's queue exceeded the throughput | A new producer's burst of 900 calls on cold, idle nodes had up to 683 refusals. The rule now needs a second of earlier demand |
+| Deleting the brokers' `CongestionWindow` | Five cases of `ControllerOverloadTest` failed: after an election the repeated votes delay the heartbeats, although their number is bounded. It stays, and reads `LoopLoad` |
+
+## Results
+
+| Case | Commits/s | Commit p99 | `UNKNOWN` |
+|---|---|---|---|
+| Simulated `small`, five times the peak | 120% of the closed loop's peak, from 39% | under 500 ms, from 3.7 s | 0 |
+| The same with 20 KB records | 130%, from 15% | under 500 ms, from 2.2 s | 0 |
+| Real `medium`, closed loop | 72,000 | 1.1 s | 0 |
+| 160,000/s offered for 20 s | 61,000 | 608 ms | 0 |
+| 400,000/s offered for 20 s | 55,000 | 532 ms | 0 |
+| 12,500/s of 20 KB records for 20 s | 1,900, between 5 and 4,500 per second | 3.0 s | 0 |
+
+The latency was normal 3 to 5 s after each overload. The load generator shares the cores, and took 10 to 12 of them under overload instead of 6, which explains part of
+the lower rates. With large records the disk stalled for seconds, and brokers were demoted for it. The overload runs precede the floor for slow networks.
+
+## Resends
+
+A refusal made the producer resend its partition's whole queue. It now resends from the refused write on, unless a gap shows that an earlier write was lost.
+
+Timeouts assumed an uplink of 10 MB/s, so a slower one got each record again, behind its first copy. `UplinkEstimator` assumes 1 Mbit/s beyond 256 KiB until acknowledgements
+show more. The cost is that a producer's first large commit waits longer before it suspects a silent gateway.
+
+## Idle HTTP connections
+
+They could take every slot for 30 s, and so block probes. A probe cannot be recognized before it is accepted, so no slot can be reserved for it.
+Instead the connection that has been idle for longest, and for at least 1 s, is closed for a new one.
