@@ -48,7 +48,7 @@ Real figures are single runs on 32 shared cores, each on a later build, so no ro
 | Simulated `small`, five times the peak | 120% of the closed loop's peak, from 39% | under 500 ms, from 3.7 s | 0 |
 | The same with 20 KB records | 130%, from 15% | under 500 ms, from 2.2 s | 0 |
 | Real `medium`, closed loop | 72,000 | 1.1 s | 0 |
-| 160,000/s offered for 20 s | 61,000 | 608 ms | 0 |
+| 160,000/s offered for 20 s | 63,000 | 608 ms | 0 |
 | 400,000/s offered for 20 s | 55,000 | 532 ms | 0 |
 | 12,500/s of 20 KB records for 20 s | 1,900, between 5 and 4,500 per second | 3.0 s | 0 |
 
