@@ -23,8 +23,12 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Compaction](decisions/compaction.md)
 - [Consumer groups](decisions/consumer-groups.md)
 - [Leading the elected groups from controllers that serve well](decisions/controller-leadership.md)
+- [Credits](decisions/credits.md)
 - [Delayed and repeated requests](decisions/delayed-requests.md)
+- [Brokers get producer epochs in lists](decisions/epoch-lists.md)
+- [The number of event loops](decisions/event-loop-count.md)
 - [Event loop pacing](decisions/event-loop-pacing.md)
+- [Explaining a commit without an index](decisions/explaining-a-commit.md)
 - [Fault injection on real processes](decisions/fault-injection.md)
 - [Which cases after lost disks are outside the fault model](decisions/fault-model.md)
 - [Spacing the fsyncs](decisions/fsync-spacing.md)
@@ -41,6 +45,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [The Kafka protocol](decisions/kafka-protocol.md)
 - [Transaction protocol V1, for librdkafka](decisions/kafka-transactions-v1.md)
 - [One broker is the leader of every partition for kafkajs](decisions/kafkajs-proxy.md)
+- [One filter in front of the key store](decisions/key-filter.md)
 - [The idempotency key store](decisions/key-store.md)
 - [Partition leadership follows service](decisions/leadership-follows-service.md)
 - [Routing around a failed link](decisions/link-routing.md)
@@ -80,10 +85,12 @@ at the time of its writing, so it may name classes that have since been renamed 
 
 - [Alternating runs against the previous release](experiments/alternating-runs.md)
 - [The baseline](experiments/baseline.md)
+- [Batched shards](experiments/batched-shards.md)
 - [Other traffic, against the previous release](experiments/breadth.md)
 - [CPU per checkout on one machine: what is left is spread evenly](experiments/cache-misses.md)
 - [The checkout's timeline](experiments/checkout-timeline.md)
 - [What the fixes of 0.3.0 cost](experiments/cost-of-the-fixes.md)
+- [Where a failover's time goes with Kafka's real consumer](experiments/failover-timelines.md)
 - [Fault isolation on separate machines: results](experiments/fault-isolation-results.md)
 - [Compiler options, for the cold start and for failovers](experiments/jit-compilation.md)
 - [The comparison with Apache Kafka](experiments/kafka-comparison.md)
