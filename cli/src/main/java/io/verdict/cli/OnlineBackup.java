@@ -220,20 +220,22 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
   void followArchive(String standbyName, int nodeId, Path dataDirectory) throws IOException {
     RestoredCluster cluster;
     try (FileDisk disk = FileDisk.open(dataDirectory)) {
-      LongConsumer progress =
+      LongConsumer firstProgress =
           createReadProgress(new Catalog(new Archive(store)).findPoint(Instant.MAX));
+      ProgressPrinter printer = new ProgressPrinter(/* printsPoints= */ true);
+      LongConsumer progress =
+          readBytes -> {
+            if (!printer.hasAppliedPoint) {
+              firstProgress.accept(readBytes);
+            }
+          };
       cluster =
           writeDirectory(
               nodeId,
               disk,
               progress,
               (archive, target) ->
-                  new StandbyNode(
-                          archive,
-                          target,
-                          standbyName,
-                          new ProgressPrinter(/* printsPoints= */ true))
-                      .followArchive());
+                  new StandbyNode(archive, target, standbyName, printer).followArchive());
     }
 
     var report =
@@ -327,6 +329,7 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
 
   /** Prints at most one line of each kind in each {@link #REPORT_INTERVAL}. */
   private final class ProgressPrinter implements Archiver.Listener, StandbyNode.Listener {
+    private boolean hasAppliedPoint;
     private final boolean printsPoints;
     private final RateLimiter points = RateLimiter.create(1.0 / REPORT_INTERVAL.toSeconds());
     private final RateLimiter copies = RateLimiter.create(points.getRate());
@@ -356,6 +359,7 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
 
     @Override
     public void onApplied(Manifest point) {
+      hasAppliedPoint = true;
       if (points.tryAcquire()) {
         PointReport report = new PointReport(point);
         output.printReport(
