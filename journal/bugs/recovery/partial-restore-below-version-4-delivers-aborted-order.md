@@ -7,3 +7,4 @@
   decode it, so it does not start on the directory, and a restored node closes the connections of that release.
 - **Cost:** a partial restore ends the option of a downgrade. A complete restore keeps it.
 - **Test:** `UnprovenTailTest.restoreWithoutAControllerDeliversNoAbortedRecord`, with version 3.
+  On real processes, release 0.3.0 exited on such a directory with "31 unexpected bytes follow RestoreMarker".
