@@ -32,3 +32,7 @@ One controller, three brokers and the load shared four cores, at 5,000 checkouts
 | Calm | 21–38 ms | 17–48 ms | |
 | Four replays | 500–2,294 ms | 47–130 ms | 141, 11 MB/s |
 | One bulk producer | 307–680 ms | 39–52 ms | 99, 30 MB/s |
+
+That run preceded one fix. A read was charged 128 KiB at its start, and its refund came too late to start the next one. So a consumer that lagged slightly on many partitions got only 64 reads per second.
+
+One run on the compact setup at 55,000 checkouts per second says nothing about the priority, because that machine's peak was 50,555. It fell behind when the replays began, at 102 MB/s, and did not recover. The target at half of the peak is unmeasured there.

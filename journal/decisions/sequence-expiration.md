@@ -40,3 +40,16 @@ No message and no write entry changes, and a broker of release 0.3 accepts the n
 ## Deleted
 
 `TOO_MANY_PRODUCERS`, the client's pause after it, and the client's counter per partition.
+
+## On real processes
+
+Each row is one run, with heaps of 384 MiB. No node ran out of memory, and both history checks passed. Neither run carried its load, so neither shows a flat heap at the full rate.
+
+| Load | Result |
+|---|---|
+| 4,000 producers on 1,500 partitions at 12,000/s, with six nodes and the load on four cores | 2,875/s committed. The cores were saturated |
+| 10,000 producers on 6,000 partitions at 30,000/s, on the medium setup | 13,497/s committed, and 93 million calls were refused as `OVERLOADED`. Checkouts already failed at 700/s, when the sequence budget cannot have been full. The cause was not found |
+
+## Not done
+
+A producer still holds the metadata of every partition, about 1 MB at 12,000 partitions. Arrays instead of records would save an estimated two thirds, but would allocate on each lookup in the servers too.
