@@ -8,7 +8,8 @@ The WAL writer started the next fsync as soon as any loop had queued a batch. Un
 
 While the loops of a frame [pace themselves](event-loop-pacing.md), the next frame starts after four of their intervals, and at most 2 ms after the last one started.
 The writer sleeps through that time, so no loop wakes it, and it writes no seal between two frames. A full frame is followed at once.
-A lone commit leaves its loops unpaced, and so waits for nothing.
+Only the interval's load term counts, so a lone commit waits for nothing. The first version also followed the contention term. On a busy machine a serial producer's commit p50
+was then 13.5, 8.3 and 4.6 ms, against 3.4, 5.6 and 3.0 ms before this release's speed work.
 
 ## Measurements
 

@@ -39,10 +39,10 @@ public interface EventLoop extends Clock, Executor {
   RandomGenerator getRandom();
 
   /**
-   * Returns the minimum interval between iterations, which is 0 unless the loop is busy. It must be
+   * Returns the interval between iterations that this loop's event rate justifies, or 0. It must be
    * called on the loop.
    */
-  default long getPacingIntervalNanos() {
+  default long getLoadIntervalNanos() {
     return 0;
   }
 

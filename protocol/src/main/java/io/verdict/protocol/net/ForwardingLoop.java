@@ -36,8 +36,8 @@ public abstract class ForwardingLoop<L extends EventLoop> implements EventLoop {
   }
 
   @Override
-  public long getPacingIntervalNanos() {
-    return loop.getPacingIntervalNanos();
+  public long getLoadIntervalNanos() {
+    return loop.getLoadIntervalNanos();
   }
 
   @Override

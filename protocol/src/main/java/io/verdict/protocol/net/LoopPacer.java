@@ -37,14 +37,16 @@ public final class LoopPacer {
   private int windowDelayCount;
   private boolean isBusy;
   private double meanDelayNanos;
+  private long loadIntervalNanos;
   private long intervalNanos;
 
   public LoopPacer(long maxIntervalNanos) {
     this.maxIntervalNanos = maxIntervalNanos;
   }
 
-  public long getIntervalNanos() {
-    return intervalNanos;
+  /** Returns the part of the interval that is due to the event rate, and not to contention. */
+  public long getLoadIntervalNanos() {
+    return loadIntervalNanos;
   }
 
   /** Returns how long to wait after an iteration. A wait of 1 ns only samples the wake-up delay. */
@@ -78,8 +80,11 @@ public final class LoopPacer {
     double load =
         (eventsPerSecond - MIN_PACED_EVENTS_PER_SECOND)
             / (FULLY_PACED_EVENTS_PER_SECOND - MIN_PACED_EVENTS_PER_SECOND);
+    loadIntervalNanos =
+        Math.min(
+            (long) (UNCONTENDED_INTERVAL_NANOS * Math.max(0, Math.min(1, load))), maxIntervalNanos);
     double targetNanos =
-        UNCONTENDED_INTERVAL_NANOS * Math.max(0, Math.min(1, load))
+        loadIntervalNanos
             + INTERVAL_PER_DELAY * Math.max(0, meanDelayNanos - UNCONTENDED_DELAY_NANOS);
     intervalNanos = isBusy ? Math.min((long) targetNanos, maxIntervalNanos) : 0;
   }

@@ -106,8 +106,8 @@ public final class NettyLoop implements EventLoop {
   }
 
   @Override
-  public long getPacingIntervalNanos() {
-    return pacer.getIntervalNanos();
+  public long getLoadIntervalNanos() {
+    return pacer.getLoadIntervalNanos();
   }
 
   @Override

@@ -31,6 +31,14 @@ class LoopPacerTest {
   }
 
   @Test
+  void reportsNoLoadIntervalForContentionAlone() {
+    recordEvents(2, CONTENDED_DELAY_NANOS, 2000);
+    assertThat(pacer.getLoadIntervalNanos()).isZero();
+    recordEvents(50, CONTENDED_DELAY_NANOS, 2000);
+    assertThat(pacer.getLoadIntervalNanos()).isBetween(100_000L, 1_000_000L);
+  }
+
+  @Test
   void neverPacesNearlyIdleLoop() {
     recordEvents(0, CONTENDED_DELAY_NANOS, 2000);
     assertThat(pacer.getWaitNanos(0)).isZero();

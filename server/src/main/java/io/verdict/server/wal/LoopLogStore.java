@@ -208,7 +208,7 @@ final class LoopLogStore implements LogStore {
   private void endIteration() {
     syncRequested = false;
     long endPosition =
-        walWriter.queueBatch(batch, batchBytes, loop.getPacingIntervalNanos(), walListener);
+        walWriter.queueBatch(batch, batchBytes, loop.getLoadIntervalNanos(), walListener);
     pendingSyncs.add(
         new PendingSync(nextSyncNumber++, endPosition, batchBytes, loop.getActiveNanos()));
     batch = new ArrayList<>(batch.size());

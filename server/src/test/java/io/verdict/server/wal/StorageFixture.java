@@ -58,7 +58,7 @@ final class StorageFixture implements GroupLog.Owner {
     EventLoop loop =
         new ForwardingLoop<>(process.getLoops().get(0)) {
           @Override
-          public long getPacingIntervalNanos() {
+          public long getLoadIntervalNanos() {
             return pacingIntervalNanos;
           }
 

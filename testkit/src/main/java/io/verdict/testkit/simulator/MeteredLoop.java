@@ -41,8 +41,8 @@ final class MeteredLoop extends SimulatedLoop {
   }
 
   @Override
-  public long getPacingIntervalNanos() {
-    return pacer.getIntervalNanos();
+  public long getLoadIntervalNanos() {
+    return pacer.getLoadIntervalNanos();
   }
 
   @Override
