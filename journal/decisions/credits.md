@@ -11,7 +11,7 @@ Two demands conflict. Under overload, about 0.2 s of the throughput may be in fl
 
 An event loop grants a **credit time**, and a producer may have that much of its own answered throughput in flight there, plus a share of its gateway's pool of 512 KiB.
 So the sum of all credits is the credit time's worth of what the cluster has served, plus the pools, for any number of producers. The one exception is that any credit admits
-one call of any size. Its excess becomes a debt, which the producer repays by pausing.
+one call of any size. Its excess becomes a debt, which the producer repays by pausing for at most 1 s. Without that cap, and with a debt per destination, the pause could last for minutes among 10,000 producers, of which one run committed 13,500 of 30,000/s.
 
 | Part | Rule | Reason |
 |---|---|---|
@@ -39,6 +39,7 @@ Real figures are single runs on 32 shared cores, each on a later build, so no ro
 | A floor of 1.4 s while a producer's demand has not risen (kept) | Not enough alone. Collections keep grants near 450 ms at half the peak, so the medium setup under `failures` had 114,000 refusals and a p99 of 1.9 s. The stand-in, on a host that withheld CPU, had 4.6 million and 10.7 s. The grant now also has a floor that follows the peers' round trip |
 | Applying that floor to the pool share too | 20 producers put 90 calls each into a saturated shard, and they timed out |
 | Refusing whenever a loaded node's queue exceeded the throughput | A new producer's burst of 900 calls on cold, idle nodes had up to 683 refusals. The rule now needs a second of earlier demand |
+| No wait at all while a producer refuses calls | At 80% of the peak, Poisson bursts and their retries kept the refusals going after a stall. A call now waits 60 ms. One of three seeds of the short overload then has a p99 of 566 ms |
 | Deleting the brokers' `CongestionWindow` | Five cases of `ControllerOverloadTest` failed: after an election the repeated votes delay the heartbeats, although their number is bounded. It stays, and reads `LoopLoad` |
 
 ## Results
@@ -59,8 +60,9 @@ the lower rates. With large records the disk stalled for seconds, and brokers we
 
 A refusal made the producer resend its partition's whole queue. It now resends from the refused write on, unless a gap shows that an earlier write was lost.
 
-Timeouts assumed an uplink of 10 MB/s, so a slower one got each record again, behind its first copy. `UplinkEstimator` assumes 1 Mbit/s beyond 256 KiB until acknowledgements
-show more. The cost is that a producer's first large commit waits longer before it suspects a silent gateway.
+**Failed:** timeouts assume an uplink of 10 MB/s, so a slower one gets each record again. An estimator that assumed 1 Mbit/s beyond 256 KiB until acknowledgements
+showed more (9b08c9dc) fixed both slow cases of `ProducerLivenessTest`. But a commit of 2 MB then stayed on a dead gateway until it timed out, so it was removed.
+A fix must observe that bytes are still leaving the socket.
 
 ## Idle HTTP connections
 

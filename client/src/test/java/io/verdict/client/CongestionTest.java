@@ -355,6 +355,7 @@ class CongestionTest extends SimulatedClientFixture {
     runForMillis(100);
     startKeyedCalls(counting, "second", 1);
     runForMillis(100);
+    startKeyedCalls(counting, "waiting", 10);
     serializedCount.set(0);
 
     assertThat(startKeyedCalls(counting, "refused", 100))

@@ -354,7 +354,8 @@ public final class RetryScheduler implements ClusterView.Listener {
   private void startTimeout(Request request, long nowNanos) {
     removeOverloadedRequest(request);
     request.isBackingOff = false;
-    request.timeoutStartNanos = nowNanos + transferNanos.getAsLong();
+    long maxNanos = getTiming().getMaxResendNanos();
+    request.timeoutStartNanos = nowNanos + Math.min(transferNanos.getAsLong(), maxNanos);
     setDueTime(request, computeTimeoutEndNanos(request));
   }
 

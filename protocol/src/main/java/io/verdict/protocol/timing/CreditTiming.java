@@ -54,12 +54,20 @@ public record CreditTiming(Timing base) {
     return Math.min(creditNanos + 4 * getDurableResponseNanos(), PromiseLimits.COMMIT_NANOS / 2);
   }
 
+  /**
+   * Returns how long a call may wait during an overload. Without any wait, the fluctuation of a
+   * load below the capacity would cause refusals, and so prolong the overload.
+   */
+  public long getOverloadWaitNanos() {
+    return getMinCreditNanos() / 3;
+  }
+
   /** Returns the time after which a backlog of waiting calls must shrink, and block no others. */
   public long getStandingBacklogNanos() {
     return 2 * getDurableResponseNanos();
   }
 
-  /** Returns for how long after a refusal the calls without credit are refused without a wait. */
+  /** Returns for how long after a refusal the calls without credit are refused early. */
   public long getOverloadMemoryNanos() {
     return 2 * getDurableResponseNanos();
   }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds flushes and keyed calls, in call order, until they have credit. A burst or a stall thus
  * refuses nothing. A keyed call that waits too long is refused before it has a transaction, and the
- * account that it waited for then refuses calls at once. Confined to the event loop.
+ * account that it waited for then refuses calls without a long wait. Confined to the event loop.
  */
 public final class AdmissionQueue {
   // Together they exceed the fluctuation of Poisson arrivals.
@@ -153,9 +153,10 @@ public final class AdmissionQueue {
     CreditTiming timing = credits.getTiming();
     long nowNanos = loop.getMonotonicNanos();
     long waitNanos = nowNanos - startNanos;
-    if (shortage.isOverloaded()
-        || credits.isTotalOverloaded()
-        || waitNanos >= timing.getMaxWaitNanos(shortage.getCreditNanos())
+    if (shortage.isOverloaded() || credits.isTotalOverloaded()) {
+      return waitNanos >= timing.getOverloadWaitNanos();
+    }
+    if (waitNanos >= timing.getMaxWaitNanos(shortage.getCreditNanos())
         || (shortage.isReduced() && credits.hasSteadyDemand() && exceedsThroughput(waitNanos))) {
       return true;
     }

@@ -155,7 +155,10 @@ final class CreditAccount {
                     + poolThroughput * Math.min(creditNanos, effectiveNanos));
       }
     }
-    if (!isReduced) {
+    // A share among 10,000 producers is so small that the pause would last for minutes.
+    boolean hasPaused =
+        chargeCount == 0 && nowNanos - progressNanos >= timing.getOverloadedCreditNanos();
+    if (!isReduced || scope == Scope.DESTINATION || hasPaused) {
       debtBytes = 0;
     }
   }
@@ -194,7 +197,7 @@ final class CreditAccount {
     return isStalled() && other.answerNanos <= progressNanos + STALL_NANOS;
   }
 
-  /** Returns whether calls without credit are refused without a wait. */
+  /** Returns whether calls without credit are refused early. */
   boolean isOverloaded() {
     return updateNanos < overloadEndNanos;
   }
@@ -204,14 +207,15 @@ final class CreditAccount {
   }
 
   /** Tells application threads what is left after {@code waitingBytes}. */
-  void publishCredit(long waitingBytes, long memoryNanos) {
+  void publishCredit(long waitingBytes, CreditTiming timing) {
     if (hasRefused) {
       hasRefused = false;
-      markOverloaded(memoryNanos);
+      markOverloaded(timing.getOverloadMemoryNanos());
     }
+    double queueBytes = getThroughput() * (double) timing.getOverloadWaitNanos();
     availableBytes =
         isOverloaded()
-            ? (long) Math.ceil(limitBytes - inFlightBytes - debtBytes) - waitingBytes
+            ? (long) Math.ceil(limitBytes + queueBytes - inFlightBytes - debtBytes) - waitingBytes
             : Long.MAX_VALUE;
   }
 

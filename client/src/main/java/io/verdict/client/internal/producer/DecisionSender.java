@@ -122,7 +122,7 @@ final class DecisionSender {
     TransactionProgress progress = transaction.progress;
     for (int index = 0; index < progress.votingWrites.size(); index++) {
       Write write = progress.votingWrites.get(index);
-      writeSender.acknowledgeWrite(write);
+      writeSender.finishWrite(write);
       progress.setPositions(write, getBaseOffset.applyAsLong(index));
       progress.lastVoteRouteNanos = Math.max(progress.lastVoteRouteNanos, write.routeNanos);
     }

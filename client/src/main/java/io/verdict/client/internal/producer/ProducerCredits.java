@@ -235,7 +235,7 @@ public final class ProducerCredits {
     }
     for (CreditAccount account : overloadedAccounts) {
       updateAccount(account);
-      account.publishCredit(account == total ? waitingBytes : 0, timing.getOverloadMemoryNanos());
+      account.publishCredit(account == total ? waitingBytes : 0, timing);
     }
     if (overloadedAccounts.removeIf(account -> !account.isOverloaded())) {
       updateOverloadedBrokers();

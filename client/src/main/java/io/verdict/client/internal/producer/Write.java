@@ -1,7 +1,6 @@
 package io.verdict.client.internal.producer;
 
 import io.verdict.client.RecordPosition;
-import io.verdict.client.internal.routing.UplinkEstimator;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +15,6 @@ final class Write {
   final int[] recordIndexes;
 
   long sequence;
-  UplinkEstimator.@Nullable Transfer transfer;
   int sendCount;
 
   long baseOffset = RecordPosition.UNKNOWN_OFFSET;

@@ -56,7 +56,7 @@ final class WriteSender {
   /** {@code logTimeMillis} is an estimate for {@link WriteSequences#CLOCK_SHARD}. */
   void addWrite(Write write, long nowNanos, long logTimeMillis) {
     // The queue's timeout includes the transfer of these bytes.
-    write.transfer = view.uplink.startTransfer(requireNonNull(write.batch).length, nowNanos);
+    view.addUnacknowledgedBytes(requireNonNull(write.batch).length);
     Queue queue = queueByGroup.get(write.groupId);
     if (queue == null) {
       write.sequence = Math.max(unusedSequence, WriteSequences.fromLogTime(logTimeMillis));
@@ -97,7 +97,7 @@ final class WriteSender {
     if (write.batch == null) {
       return;
     }
-    view.uplink.endTransfer(write.batch.length);
+    view.addUnacknowledgedBytes(-write.batch.length);
     write.batch = null;
     Queue queue = queueByGroup.get(write.groupId);
     boolean wasOldest = queue.writes.getFirst() == write;
@@ -112,14 +112,6 @@ final class WriteSender {
     }
   }
 
-  /** As {@link #finishWrite}, for a write that its leader has stored. */
-  void acknowledgeWrite(Write write) {
-    if (write.batch != null) {
-      view.uplink.recordDelivery(requireNonNull(write.transfer), loop.getMonotonicNanos());
-      finishWrite(write);
-    }
-  }
-
   void receiveResponse(BrokerMessage.WriteResponse response) {
     Queue queue = queueByGroup.get(response.groupId());
     Write write = queue == null ? null : queue.findPendingWrite(response.writeSequence());
@@ -128,7 +120,7 @@ final class WriteSender {
     }
     ErrorCode error = response.error();
     if (error == ErrorCode.NONE) {
-      acknowledgeWrite(write);
+      finishWrite(write);
       listener.onWriteAcknowledged(write, response.baseOffset());
     } else if (isRetriable(error)) {
       write.transaction.lastError = error;

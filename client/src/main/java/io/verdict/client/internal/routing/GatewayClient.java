@@ -40,6 +40,10 @@ public final class GatewayClient implements GatewayPool.Owner {
   /** Resends per second after errors. Thousands of producers may be resending to one node. */
   private static final int RESEND_RATE = 100;
 
+  /** Timeouts allow for a link of 10 MB/s. */
+  private static final long TRANSFER_NANOS_PER_BYTE = 100;
+
+  private static final int SLOW_UPLINK_FACTOR = 32;
   private static final long NEVER_CONFIRMED = Long.MIN_VALUE / 2;
 
   /** Receives the events of the cluster. */
@@ -59,7 +63,6 @@ public final class GatewayClient implements GatewayPool.Owner {
   public final RetryScheduler retries;
 
   public final long maxLeaderConnections;
-  public final UplinkEstimator uplink = new UplinkEstimator();
 
   /** Opens all of the producer's connections. */
   final RunWitness runWitness;
@@ -78,7 +81,7 @@ public final class GatewayClient implements GatewayPool.Owner {
   private long controllerRouteNanos = NEVER_CONFIRMED;
 
   private boolean[] diskFullFlags = {};
-
+  private long unacknowledgedBytes;
   private long lastProbeNanos;
   private long nextLeaderProbeNanos;
 
@@ -89,7 +92,7 @@ public final class GatewayClient implements GatewayPool.Owner {
     maxLeaderConnections = config.getLong("max.leader.connections");
     retries =
         new RetryScheduler(loop, follower.getImage()::getTiming, config.createBackoff(RESEND_RATE));
-    retries.setTransferTime(uplink::getTransferNanos);
+    retries.setTransferTime(this::getTransferNanos);
     runWitness = new RunWitness(loop, follower::getImage);
     pool =
         new GatewayPool(
@@ -237,6 +240,10 @@ public final class GatewayClient implements GatewayPool.Owner {
     }
   }
 
+  public void addUnacknowledgedBytes(long byteCount) {
+    unacknowledgedBytes += byteCount;
+  }
+
   /** Closes the connections and stops all resending, without calling the listener. */
   public void close() {
     timer.cancel();
@@ -296,9 +303,18 @@ public final class GatewayClient implements GatewayPool.Owner {
     requireNonNull(pool.getActiveConnection()).send(message);
   }
 
+  /** A gateway may have seemed slow because the uplink is, and each resend would add to that. */
+  private long getTransferNanos() {
+    long transferNanos = unacknowledgedBytes * TRANSFER_NANOS_PER_BYTE;
+    return pool.isInCooldown()
+        ? transferNanos
+            + Math.min(SLOW_UPLINK_FACTOR * transferNanos, getTiming().getConnectionTimeoutNanos())
+        : transferNanos;
+  }
+
   /** Under overload probes wait in queues too, and a change of gateway would resend everything. */
   long getBacklogNanos() {
-    return uplink.getTransferNanos()
+    return getTransferNanos()
         + Math.max(0, retries.getLongestResponseNanos() - getTiming().getMaxUnqueuedCommitNanos());
   }
 

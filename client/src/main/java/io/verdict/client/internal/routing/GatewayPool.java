@@ -106,6 +106,11 @@ final class GatewayPool {
     return standby != null && comparisons.isStandbyAhead() ? standby.connection : null;
   }
 
+  /** Returns whether the standby took over a few seconds ago, because it was faster. */
+  boolean isInCooldown() {
+    return comparisons.isInCooldown();
+  }
+
   /** Requires an active gateway. */
   ReturnAddress getReturnAddress() {
     Link gateway = requireNonNull(active);

@@ -99,7 +99,7 @@ final class PathComparisons {
     return comparison != null && comparison.standbyRoundTripNanos != UNANSWERED;
   }
 
-  private boolean isInCooldown() {
+  boolean isInCooldown() {
     return clock.getActiveNanos() < cooldownEndNanos;
   }
 
