@@ -27,3 +27,17 @@ The likely reason is that the follower often learns of the appointment later tha
 - An appointee could inquire about the open transactions during its takeover, and replicate the resent writes together with the term's first entry. Each would save one round of 80 ms.
 - After a kill, a consumer's first metadata request is held only if that broker's loop had a connection to the killed one. Otherwise the answer is stale, and the Java client backs off for 100 ms to 1 s,
   depending on how many of its earlier answers changed nothing. With 24 lightly loaded brokers, the longest deliveries after two kills took 1.3 and 1.6 s although commits took under 0.6 s. That backoff is the likely cause; those two were not traced.
+
+## Real processes
+
+**A silent rack.** 3 controllers and 9 brokers on 4 shared cores, 300 checkouts/s, jitter, and 8 stock consumers. Each rack was cut off for 6 s in turn, in one run per version.
+The longest checkouts took 2,933, 7,176 and 2,130 ms at af727b55, and 2,998, 1,892 and 2,007 ms with the new detector and the complete refresh. The second version refused 135 calls at the first fault.
+
+**The stand-in at 74069c1a,** one run each. The virtual CPUs waited 807 s and 602 s for the host, so these are no figures for the targets.
+
+| Workload | Result |
+|---|---|
+| `failures`, 100 s | p99 7,959 ms and p99.9 13,459 ms, with 4.2 million refusals and no `UNKNOWN`. The slowest checkouts waited in the application, mostly in the first 50 s. After the last five faults, the worst second's p99 was 1.0 to 1.9 s. Paused brokers were demoted after 245 to 288 ms, and no healthy one was. |
+| `handover`, 40 s | The last answer came 3.1 s after the stall, with 9.7 million refusals and 4,341 failed checkouts. Three brokers were demoted although they answered, and one as silent. |
+
+Both passed their history check. Whether the slow draining of the backlog came from the host or from the credits is unknown.
