@@ -18,7 +18,7 @@ one call of any size. Its excess becomes a debt, which the producer repays by pa
 | Grant | 180 ms ÷ saturation³, at most 3 s; it doubles at most once a second | A window of 180 ms still fills the batches |
 | Saturation | the loop's queue delay × its utilization ÷ 4 ms; the mean wait for syncs ÷ 40 ms; or 1 with a backlogged log or half-used budget | See below |
 | Transport | `Poll`, `Announcement` and `GatewayStatus`, only while a grant is reduced | Every controller has the table, so an election loses nothing |
-| Growth | work in flight may exceed its mean by 300 ms of the throughput | It limits a step during the 300 ms that a grant travels |
+| Growth | work in flight may exceed its mean by 600 ms of the throughput | It limits a step while a grant travels, and admits the storm's sudden latency |
 | Waiting | a call without credit waits before it has a transaction, in call order | A refusal then needs no abort, and a burst is only paced |
 | Refusal | once waiting calls arrive 25% faster than they are answered, or block others for 1 s | A failover's backlog drains by itself |
 
@@ -55,6 +55,24 @@ Real figures are single runs on 32 shared cores, each on a later build, so no ro
 
 The latency was normal 3 to 5 s after each overload. The load generator shares the cores, and took 10 to 12 of them under overload instead of 6, which explains part of
 the lower rates. With large records the disk stalled for seconds, and brokers were demoted for it. The overload runs precede the floor for slow networks.
+
+## The storm's onset is still worse than in release 0.3.0
+
+`workloads/failures` ran on the stand-in for 45 s, on JDK 25 and an otherwise idle machine. Each row is one run. Every history check passed, and no checkout failed.
+
+| Variant | Waits subtracted; floor's slope | Growth; cap while refusing, ms | p99; p99.9, ms | Refusals |
+|---|---|---|---|---|
+| Release 0.3.0 | | | 1,239; 1,520 | 0 |
+| bf85ff6a | 4; 20 | 300; 1,000 | 12,870; 19,530 | 3,775,020 |
+| A higher floor | 2; 40 | 300; 1,000 | 3,981; 5,997 | 568,095 |
+| That, with more room in the producer | 2; 40 | 600; 1,400 | 1,235; 1,444 | 0 |
+| Chosen | 3; 30 | 600; 1,400 | 4,882; 7,369 | 986,070 |
+
+In each bad run the throughput fell when the storm began, 10 s before the measurement, and the p99 is that backlog's. In the third and fifth rows, the later faults cost as much as in 0.3.0.
+A sampled broker granted 180 ms in the storm's first second, while its median round trip was still the calm one. The machine then stayed saturated for 9 s, probably by refusals and their retries.
+The outcome may be bistable, so single runs do not rank the variants. The fourth row fails two simulations: an overload's commit p99 was 571 ms, and calls timed out during elections.
+
+**Not tried:** a grant that falls only once a loop's saturation has lasted, or a floor from the latest round trips instead of their median.
 
 ## Resends
 

@@ -31,11 +31,11 @@ public record CreditTiming(Timing base) {
    */
   public long getPathCreditNanos(long networkDelayNanos) {
     long excessNanos = Math.max(0, networkDelayNanos - getMinCreditNanos() / 12);
-    return Math.min(getMinCreditNanos() + 20 * excessNanos, getRecoveryCreditNanos());
+    return Math.min(getMinCreditNanos() + 30 * excessNanos, getRecoveryCreditNanos());
   }
 
-  /** Returns the most that a destination keeps while calls are refused, whatever it grants. */
-  public long getOverloadedCreditNanos() {
+  /** Returns the longest pause in which a producer repays a debt. */
+  public long getMaxDebtPauseNanos() {
     return 2 * getDurableResponseNanos();
   }
 

@@ -24,7 +24,7 @@ class ClientTimingTest {
     assertThat(timing.getGatewayMarginNanos()).isGreaterThan(base.getRoundTripNanos());
     assertThat(timing.getMaxUnqueuedCommitNanos()).isGreaterThan(4 * base.getRoundTripNanos());
     CreditTiming credits = new CreditTiming(base);
-    assertThat(credits.getMinCreditNanos()).isLessThan(credits.getOverloadedCreditNanos());
+    assertThat(credits.getMinCreditNanos()).isLessThan(credits.getRecoveryCreditNanos());
     assertThat(credits.getMaxWaitNanos(credits.getMaxCreditNanos()))
         .isLessThan(PromiseLimits.COMMIT_NANOS);
     assertThat(credits.getStandingBacklogNanos()).isGreaterThan(2 * base.getDiskStallNanos());

@@ -38,8 +38,8 @@ public final class CreditIssuer {
   /** A longer sync per byte of pending writes is the disk's latency, and no queue. */
   private static final long MAX_SYNC_NANOS_PER_BYTE = 20;
 
-  /** Each end waits to read a message, and then for its flush. */
-  private static final int WAITS_PER_ROUND_TRIP = 4;
+  /** Each end waits to read a message, and for about half as long until its flush. */
+  private static final int WAITS_PER_ROUND_TRIP = 3;
 
   private final LoopContext context;
   private final ClusterClient cluster;

@@ -22,8 +22,11 @@ final class CreditAccount {
   /** The time in which unused credit repays a debt. */
   private static final double DEBT_NANOS = (double) MILLISECONDS.toNanos(250);
 
-  /** The throughput that can be added to the mean work in flight without a wait. */
-  private static final double HEADROOM_NANOS = (double) MILLISECONDS.toNanos(300);
+  /**
+   * The throughput that can be added to the mean work in flight without a wait. It covers the
+   * latency that jitter and disk stalls add at once.
+   */
+  private static final double HEADROOM_NANOS = (double) MILLISECONDS.toNanos(600);
 
   /** The pool share counts as the throughput of this time. */
   private static final double POOL_NANOS = (double) MILLISECONDS.toNanos(1_000);
@@ -137,7 +140,7 @@ final class CreditAccount {
         hasExcessDemand || hasConfirmedLoad ? creditNanos : Math.max(creditNanos, recoveryNanos);
     if (isOverloaded()) {
       // A bottleneck that no node reports, such as the uplink, still gets a bounded queue.
-      effectiveNanos = Math.min(effectiveNanos, timing.getOverloadedCreditNanos());
+      effectiveNanos = Math.min(effectiveNanos, recoveryNanos);
     }
     isReduced = effectiveNanos < maxCreditNanos / 2;
     double poolThroughput = poolShareBytes / POOL_NANOS;
@@ -157,7 +160,7 @@ final class CreditAccount {
     }
     // A share among 10,000 producers is so small that the pause would last for minutes.
     boolean hasPaused =
-        chargeCount == 0 && nowNanos - progressNanos >= timing.getOverloadedCreditNanos();
+        chargeCount == 0 && nowNanos - progressNanos >= timing.getMaxDebtPauseNanos();
     if (!isReduced || scope == Scope.DESTINATION || hasPaused) {
       debtBytes = 0;
     }
