@@ -55,6 +55,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Recovery is offline](decisions/offline-recovery.md)
 - [An offset commit is stored or it fails](decisions/offset-commits.md)
 - [Version 3 is the oldest that a node speaks](decisions/oldest-supported-version.md)
+- [Online backup and the standby](decisions/online-backup.md)
 - [Workloads for overloads and the sale](decisions/overload-workloads.md)
 - [Overload](decisions/overload.md)
 - [An own Raft rather than a library](decisions/own-raft.md)
@@ -100,7 +101,9 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [The optimization loop](experiments/optimization.md)
 - [Release 0.3.0 under the overload workloads](experiments/overload-baseline.md)
 - [Packets and hops on separate machines](experiments/packets.md)
+- [The partitions' cost per write](experiments/partition-path.md)
 - [What existing log systems do about a commit's outcome](experiments/prior-art.md)
+- [The batched commit path against release 0.3.0](experiments/redesign-against-0.3.md)
 - [Bugs found by CI and by following the manual](experiments/release-testing.md)
 - [Separate machines](experiments/separate-machines.md)
 - [The simulator's costs against real clusters](experiments/simulator-calibration.md)
