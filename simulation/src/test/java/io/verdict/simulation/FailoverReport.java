@@ -1,0 +1,143 @@
+package io.verdict.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.simulation.StormModel.Sample;
+import io.verdict.simulation.StormModel.Size;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.LongStream;
+
+/**
+ * Prints the latencies of a {@link StormModel} with one fault per period. The arguments are the
+ * fault, the size, the first seed, the number of seeds, and the number of faults per seed. With
+ * {@code -Dstorm=false} there are no delays or stalls, and {@code -Dverbose=true} prints each
+ * fault.
+ */
+final class FailoverReport {
+  private static final Duration FAULT_DURATION = ofSeconds(5);
+
+  enum Fault {
+    NONE,
+    KILL_CONTROLLER,
+    PAUSE_CONTROLLER,
+    KILL_BROKER,
+    PAUSE_BROKER,
+    /** One of the four above, as in {@code workloads/failures}. */
+    FAILURES,
+    /** As in {@code workloads/elections}. */
+    ELECTIONS
+  }
+
+  /** The checkouts that arrived from a second before a fault until a second before the next. */
+  record Period(Fault fault, List<Sample> samples, List<FailoverTimeline> timelines) {}
+
+  private FailoverReport() {}
+
+  public static void main(String[] arguments) {
+    Fault fault = Fault.valueOf(arguments[0].toUpperCase(Locale.ROOT));
+    Size size =
+        switch (arguments[1]) {
+          case "small" -> Size.SMALL;
+          case "medium" -> Size.MEDIUM;
+          case "large" -> Size.LARGE;
+          default -> throw new IllegalArgumentException("Unknown size: " + arguments[1]);
+        };
+    long firstSeed = Long.parseLong(arguments[2]);
+    List<Period> periods = new ArrayList<>();
+    for (long seed : LongStream.range(0, Long.parseLong(arguments[3])).toArray()) {
+      StormModel model = new StormModel(firstSeed + seed, size);
+      if (Boolean.parseBoolean(System.getProperty("storm", "true"))) {
+        model.startStorm();
+      }
+      periods.addAll(runPeriods(model, fault, Integer.parseInt(arguments[4])));
+    }
+    if (Boolean.getBoolean("verbose")) {
+      periods.forEach(period -> printPeriods(period.fault().name(), List.of(period)));
+    }
+    for (Fault kind : Fault.values()) {
+      printPeriods(kind.name(), periods.stream().filter(period -> period.fault() == kind).toList());
+    }
+    if (fault == Fault.FAILURES) {
+      printPeriods(fault.name(), periods);
+    }
+  }
+
+  /** Injects {@code count} faults, and waits until all checkouts are complete. */
+  static List<Period> runPeriods(StormModel model, Fault fault, int count) {
+    List<Period> periods = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      Fault kind = fault == Fault.FAILURES ? Fault.values()[1 + index % 4] : fault;
+      List<Sample> samples = new ArrayList<>();
+      samples.addAll(
+          model.runFor(ofSeconds(1).plusNanos(model.context.random.nextLong(50_000_000))));
+      List<FailoverTimeline> timelines = injectFault(model, kind);
+      samples.addAll(model.runFor(ofMillis(kind == Fault.ELECTIONS ? 1_975 : 8_975)));
+      periods.add(new Period(kind, samples, timelines));
+    }
+    model.completeCheckouts();
+    return periods;
+  }
+
+  private static List<FailoverTimeline> injectFault(StormModel model, Fault fault) {
+    SimulatedCluster cluster = model.cluster;
+    List<SimulatedNode> targets =
+        switch (fault) {
+          case KILL_CONTROLLER, PAUSE_CONTROLLER ->
+              List.of(model.context.drawElement(cluster.controllers));
+          case KILL_BROKER, PAUSE_BROKER -> List.of(model.context.drawElement(cluster.brokers));
+          case ELECTIONS -> cluster.controllers;
+          case NONE, FAILURES -> List.of();
+        };
+    List<FailoverTimeline> timelines = new ArrayList<>();
+    for (int shard = 0; shard < StormModel.SHARD_COUNT; shard++) {
+      SimulatedNode leader = cluster.findLeader(GroupIds.getShardGroupId(shard));
+      if (leader != null && targets.contains(leader)) {
+        timelines.add(new FailoverTimeline(model, shard, leader));
+      }
+    }
+    model.network.setInterceptor(
+        (source, target, message) -> {
+          timelines.forEach(timeline -> timeline.recordMessage(source, message));
+          return 0;
+        });
+    for (SimulatedNode node : targets) {
+      switch (fault) {
+        case KILL_CONTROLLER, KILL_BROKER -> model.killNode(node, FAULT_DURATION);
+        case PAUSE_CONTROLLER, PAUSE_BROKER -> node.getProcess().pauseFor(FAULT_DURATION);
+        default ->
+            node.getLoops()
+                .forEach(loop -> loop.context().loop().execute(loop.raft()::deposeLeaders));
+      }
+    }
+    return timelines;
+  }
+
+  private static void printPeriods(String name, List<Period> periods) {
+    if (periods.isEmpty()) {
+      return;
+    }
+    List<Sample> samples = periods.stream().flatMap(period -> period.samples().stream()).toList();
+    System.out.printf(
+        Locale.ROOT,
+        "%s x%d: checkout %s meanMax=%.0f; commit %s; failed=%d%n",
+        name,
+        periods.size(),
+        StormModel.measureCheckouts(samples),
+        periods.stream()
+            .mapToLong(period -> StormModel.measureCheckouts(period.samples()).getMaxMillis())
+            .average()
+            .orElseThrow(),
+        StormModel.measureCommits(samples),
+        StormModel.countFailures(samples));
+    List<FailoverTimeline> timelines =
+        periods.stream().flatMap(period -> period.timelines().stream()).toList();
+    if (!timelines.isEmpty()) {
+      System.out.println("  " + FailoverTimeline.formatMeans(timelines));
+    }
+  }
+}
