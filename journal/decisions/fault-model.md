@@ -54,3 +54,11 @@ if its client is new and asks with a bare key or an older handle. Promise 2 requ
 | A lease from an external service | That service would become part of every quorum. |
 
 A client or a handle that has seen the later generation does distinguish the executions, and both are now refused.
+
+An independent reviewer repeated these attempts and added three, on paper. The argument stands.
+
+| Attempted refutation | Why it fails |
+|---|---|
+| Refuse a key whose creation time follows the old generation's last log entry | After an ordinary restart every new key has such a time, and promise 2 requires its answer. |
+| Refuse only the closure or commit of a new key until a broker has connected | The resolution of an unstored key is a closure, which promise 2 requires with every broker down. |
+| A client property that names the lowest acceptable generation | This does distinguish the executions, but only if the operator sets it on every client after each recovery. It would be a remedy for disks that nobody can reach to erase, not a fix. |

@@ -44,6 +44,21 @@ commits 40, 50 in a transaction, and then 100, which must succeed. These attempt
 | Send part of the response, and wait for TCP's acknowledgement | A proxy acknowledges for a client that has gone |
 | Refuse on a connection that the member has replaced | The client retries the same commit on the new one |
 
+### An independent attempt to refute this
+
+The last row does not stand. librdkafka's retries of a synchronous commit end before the call returns, so they precede the transaction, and only the
+delayed original follows it. The retry of an asynchronous commit on a new connection was a known issue of 0.3.0, so refusing the original makes nothing worse.
+A consumer has one connection to its coordinator. Once its member id has appeared on a connection with a later handshake, no caller waits on the
+earlier one, and refusing its commits needs no guess and fails no call. Release 0.3.0 refused them, so this part of the withdrawal is an open bug:
+`PipelinedCommitTest.delayedCommitOnAReplacedConnectionKeepsTheLowerOffsetOfALaterTransaction` stores 9 instead of 3.
+
+The argument stands for a member that has not yet reconnected. Two more attempts failed on paper:
+
+| Attempt | Why it fails |
+|---|---|
+| Close the member's connections at each transaction | Every waiting asynchronous commit is then retried in the background, and each transaction costs a reconnection |
+| Infer the rewind from the member's fetch offsets | Fetches go to other brokers and name no member, and an application may commit an offset that it never fetched |
+
 ## Measurements
 
 Three brokers, librdkafka 2.14.1, and 10 runs for each of a classic member, a KIP-848 member and a consumer that uses `assign`.

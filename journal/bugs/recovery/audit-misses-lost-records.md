@@ -30,3 +30,5 @@ A fix needs each commit's partitions in the state log and its store, and an offs
 | Use the partitions in `RegisterTransaction` | Only stock transactions have it, it precedes a write that may never happen, and it has no offset. |
 | Exit with 4 for each partition that a recovery continued | This avoids the 0, but names no transaction and only repeats the list of `verdict recover`. It also follows a recovery that lost nothing, and lasts as long as the log entry, which can be forever. No message reports that entry, and the offset gap that clients see also follows a complete restore. |
 - **Since [offline recovery](../../decisions/offline-recovery.md):** a recovered partition has a `MarkRecovery` entry, and the audit lists it as not verified and exits with 4 (`RecoveryIT`). It still cannot name the transactions.
+- **Since cluster version 4,** `CommitBatch` lists each commit's partitions and offsets, so the argument above no longer holds within a shard's retention. The audit does not use
+  those lists yet. `RecoveryIT.auditReportsACommitWhoseRecordsARecoveryLost` is the restored expected failure.

@@ -50,3 +50,15 @@ All 105 patches apply, and every `Test:` class exists. They were not compiled or
 
 After this review, two cases of `CompactedRecoveryTest` changed, which nobody else has checked. The setup of the partial copy now has an election, so that the follower misses an entry.
 The case with two full survivors of five became an expected failure, beside a passing test in which space returns.
+
+## Repairs by a second reviewer
+
+Each test was compared with its form in release 0.3.0, and was run after its repair.
+
+| Test | Repair |
+|---|---|
+| `produce.scenario` | The empty request is compared in versions 3 to 8 again. Its disconnection, which exists for kafkajs, is a declared difference. |
+| `consumer-group.scenario` | The six steps name the exact epochs: each is Kafka's plus one. |
+| The audit case of `OperationsIT` | `RecoveryIT` has it again, as an expected failure that only its last assertion satisfies. |
+| `GatewayChangeTest.resumedGateway*` | It also pauses for 10 s, which the shard's deadline permits. With `closeAfterPause` disabled, that case commits and fails, while the 30 s case passes. So the method is still needed. |
+| `CompactedRecoveryTest.restoresTheVoteOfASecondFullSurvivor` | Any failed assertion of its setup counted as the expected failure. Now only the last wait does, and that is the one that fails. |

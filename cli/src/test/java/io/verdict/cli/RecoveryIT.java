@@ -2,6 +2,7 @@ package io.verdict.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.common.io.MoreFiles;
 import io.verdict.cli.TestCluster.CommandResult;
@@ -22,6 +23,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Both forms of the runbook of {@code verdict recover}, on real processes. */
 class RecoveryIT {
@@ -120,6 +123,33 @@ class RecoveryIT {
       assertThat(audit.output())
           .contains("orders partition 0 is not verified: a recovery continued it");
       assertThat(audit.exitCode()).isEqualTo(ExitCode.UNKNOWN);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "audit-misses-lost-records: the audit ignores the partitions of a logged commit",
+      withExceptions = MultipleFailuresError.class)
+  void auditReportsACommitWhoseRecordsARecoveryLost() throws Exception {
+    try (TestCluster cluster = TestCluster.startCluster(1, 3)) {
+      cluster.runClientCommand("topic", "create", "orders", "--partitions", "1");
+      waitUntilHealthy(cluster);
+      cluster.processes().getNode(4).killProcess();
+      await().atMost(Duration.ofMinutes(2)).until(() -> commitKey(cluster, "lost").exitCode() == 0);
+      cluster.processes().killCluster();
+      deleteDisks(cluster, List.of(2, 3));
+      CommandResult recovery =
+          recoverLocally(cluster, List.of(1, 4), "--exclude-node", "2,3", "--accept-data-loss");
+      assertThat(recovery.exitCode()).as("%s", recovery).isZero();
+      cluster.processes().startCluster();
+      waitUntilHealthy(cluster);
+      assertThat(commitKey(cluster, "lost").output()).contains("duplicate: true");
+      assertThat(readRecords(cluster)).isEmpty();
+
+      CommandResult audit = cluster.runClientCommand("audit");
+
+      // Only this assertion throws the expected exception type, so a failed setup fails the test.
+      assertAll(() -> assertThat(audit.exitCode()).as(audit.output()).isEqualTo(ExitCode.ERROR));
     }
   }
 

@@ -3,6 +3,7 @@ package io.verdict.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.Committed;
 import io.verdict.protocol.message.RaftMessage;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Runs {@code verdict recover} while a survivor has a snapshot, but not all compacted records. */
 class CompactedRecoveryTest {
@@ -170,7 +172,7 @@ class CompactedRecoveryTest {
   @Test
   @ExpectedToFail(
       value = "full-survivor-stays-learner: its promotion needs disk space",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void restoresTheVoteOfASecondFullSurvivor() throws IOException {
     List<SimulatedNode> hosts = createTopic(5, 1);
     List<SimulatedNode> survivors = hosts.subList(3, 5);
@@ -184,7 +186,8 @@ class CompactedRecoveryTest {
     commitRecord("later", "value");
     scenario.cluster.startNodes();
 
-    scenario.waitUntilReplicated();
+    // Only this assertion throws the expected exception type, so a failed setup fails the test.
+    assertAll(scenario::waitUntilReplicated);
   }
 
   /** Returns the survivors, whose disks are still full. */

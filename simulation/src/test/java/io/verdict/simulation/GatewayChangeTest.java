@@ -11,6 +11,7 @@ import io.verdict.client.Transaction;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.message.GatewayMessage.Forward;
 import io.verdict.testkit.simulator.SimulatedProcess;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -65,14 +66,16 @@ class GatewayChangeTest {
     return new ProducerRecord<>(topic, 0, null, Topics.createValue(0, 0, 0));
   }
 
-  @Test
-  void resumedGatewayForwardsNoCommitThatOutlivedItsTimeout() {
-    assertDelayedCommitAborts(/* pauses= */ true);
+  /** The shard accepts a commit after a delay of 10 s, so only the gateway's check stops it. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 30})
+  void resumedGatewayForwardsNoCommitThatOutlivedItsTimeout(int pauseSeconds) {
+    assertDelayedCommitAborts(ofSeconds(pauseSeconds), /* pauses= */ true);
   }
 
   @Test
   void commitThatTheNetworkDelayedBeyondItsTimeoutAborts() {
-    assertDelayedCommitAborts(/* pauses= */ false);
+    assertDelayedCommitAborts(ofSeconds(30), /* pauses= */ false);
   }
 
   @Test
@@ -105,7 +108,7 @@ class GatewayChangeTest {
     assertThat(clients.resolveHandle(delayed.getHandle())).isInstanceOf(Aborted.class);
   }
 
-  private void assertDelayedCommitAborts(boolean pauses) {
+  private void assertDelayedCommitAborts(Duration delay, boolean pauses) {
     Scenario scenario = Scenario.startCluster(ClusterPlan.createDefault(3, 6, 1));
     scenario.simulation.setInterceptor(
         (source, target, message) -> {
@@ -129,9 +132,9 @@ class GatewayChangeTest {
     if (pauses) {
       scenario.cluster.nodes.stream()
           .filter(node -> node.getHost().equals(host))
-          .forEach(node -> node.getProcess().pauseFor(ofSeconds(30)));
+          .forEach(node -> node.getProcess().pauseFor(delay));
     } else {
-      scenario.network.setSendDelay("crashing", ofSeconds(30));
+      scenario.network.setSendDelay("crashing", delay);
     }
     var unused = producer.commitTransactionAsync(delayed);
     scenario.runFor(ofMillis(5));

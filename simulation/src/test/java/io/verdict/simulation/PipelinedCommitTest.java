@@ -2,6 +2,7 @@ package io.verdict.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.testkit.simulator.SimulatedSocket;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
@@ -34,6 +36,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Commits offsets without waiting for the responses, as {@code commitAsync} does. */
 class PipelinedCommitTest implements SimulatedSocket.Handler {
@@ -322,6 +326,36 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     assertThat(fetchOffset(pipeline.client)).isEqualTo(7);
   }
 
+  /** A consumer has one connection to its coordinator, so it has abandoned the earlier one. */
+  @Test
+  @ExpectedToFail(
+      value = "replaced-connection-undoes-transaction: a member's connections are not compared",
+      withExceptions = MultipleFailuresError.class)
+  void delayedCommitOnAReplacedConnectionKeepsTheLowerOffsetOfALaterTransaction() {
+    Pipeline pipeline = new Pipeline(Sender.MEMBER);
+    pipeline.sendCommit(2);
+    assertThat(awaitLastError()).isEqualTo(Errors.NONE);
+    pipeline.socket.delayOutput(Duration.ofSeconds(5));
+    pipeline.sendCommit(9);
+    RequestHeader delayedHeader = pendingHeaders.remove();
+    sendRequest(
+        connectToCoordinator("librdkafka", "reconnected"),
+        new HeartbeatRequestData()
+            .setGroupId(GROUP_ID)
+            .setMemberId(pipeline.commit.memberId())
+            .setGenerationId(pipeline.commit.generationIdOrMemberEpoch()));
+    assertThat(awaitLastError()).isEqualTo(Errors.NONE);
+    pendingHeaders.add(delayedHeader);
+
+    pipeline.runTransaction(3);
+    assertThat(fetchOffset(pipeline.client)).isEqualTo(3);
+    awaitLastError();
+
+    long storedOffset = fetchOffset(pipeline.client);
+    // Only this assertion throws the expected exception type, so a failed setup fails the test.
+    assertAll(() -> assertThat(storedOffset).isEqualTo(3));
+  }
+
   @Test
   void commitsSucceedOnAConnectionThatIsNeverIdle() {
     Pipeline pipeline = new Pipeline(Sender.MEMBER);
@@ -418,11 +452,15 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
   }
 
   private SimulatedSocket connectToCoordinator(String softwareName) {
+    return connectToCoordinator(softwareName, "pipelining");
+  }
+
+  private SimulatedSocket connectToCoordinator(String softwareName, String host) {
     int groupId = OffsetsTopic.findPartition(scenario.cluster.getMetadata(), GROUP_ID);
     SimulatedSocket socket =
         SimulatedSocket.openSocket(
             scenario.context.simulator,
-            scenario.context.simulator.startProcess("pipelining", 1),
+            scenario.context.simulator.startProcess(host, 1),
             requireNonNull(scenario.cluster.findLeader(groupId)).config.listener(),
             this);
     sendRequest(
