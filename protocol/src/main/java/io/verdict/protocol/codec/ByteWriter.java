@@ -66,6 +66,13 @@ public final class ByteWriter {
     }
   }
 
+  /** Appends {@code byteCount} undefined bytes, and returns the index of the first. */
+  public int skipBytes(int byteCount) {
+    reserveBytes(byteCount);
+    size += byteCount;
+    return size - byteCount;
+  }
+
   /** Appends a value, after its field section if it has one. This writer must have no sink. */
   void writeRootValue(Format format, Object value, int version) {
     int start = size;

@@ -1,5 +1,6 @@
 package io.verdict.protocol.netty;
 
+import io.netty.buffer.PooledByteBufAllocator;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -12,7 +13,6 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.unix.Socket;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.verdict.protocol.ThrottledLog;
-import io.verdict.protocol.codec.ByteWriter;
 import io.verdict.protocol.codec.MalformedDataException;
 import io.verdict.protocol.message.ControllerMessage;
 import io.verdict.protocol.message.Message;
@@ -40,8 +40,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection of the native protocol. It holds no buffer while it is idle. */
 @SuppressWarnings("FutureReturnValueIgnored") // I/O failures arrive at exceptionCaught.
-final class NettyConnection extends ByteToMessageDecoder implements Connection {
+final class NettyConnection extends ByteToMessageDecoder implements Connection, DirectReadHandler.SocketReader {
   private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** One sender must not starve the others. */
+  private static final int MAX_READS_PER_ITERATION = (1 << 20) / SocketBuffer.CAPACITY;
 
   private static final ThrottledLog REFUSALS = new ThrottledLog(NettyConnection.class);
 
@@ -53,7 +56,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private final Runnable flushTask = this::flushSendBuffer;
   private @Nullable Channel channel;
 
-  /** Not null if writes may bypass the pipeline, because it has no other handler. */
+  /** Not null if reads and writes may bypass the pipeline, because it has no other handler. */
   private @Nullable Socket socket;
 
   /** False only if the channel's outbound buffer is known to be empty. */
@@ -73,10 +76,17 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private long chargedBytes;
   private EventLoop.@Nullable Timer handshakeTimer;
 
-  /** The frames of this iteration, or those that wait for the handshake. */
+  /** Unsent frames that precede those in the loop's arena, or that wait for the handshake. */
   private @Nullable ByteBuf sendBuffer;
 
-  private int previousFlushBytes;
+  // This connection's frames in the loop's arena.
+  private int firstFrameOffset = FrameArena.NO_FRAME;
+  private int lastFrameOffset;
+  private int arenaBytes;
+
+  /** False only if the decoder's cumulation is known to be empty. */
+  private boolean mayHavePartialFrame = true;
+
   private long lastReceiveNanos;
   private boolean closed;
 
@@ -139,23 +149,22 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
       return;
     }
     Tracer.recordSend(message);
-    ByteWriter writer = loop.encodeBuffer;
-    writer.clear();
-    MessageCodec.INSTANCE.encode(
-        message, peer == null ? Versions.LATEST : peer.wireVersion(), writer);
-    int messageBytes = writer.getSize();
-    TransportRules.checkMessageSize(message, messageBytes);
-    if (getUnsentBytes() + messageBytes > TransportRules.MAX_UNSENT_BYTES) {
+    FrameArena frames = loop.frames;
+    int offset = frames.encodeFrame(message, peer == null ? Versions.LATEST : peer.wireVersion());
+    int frameBytes = frames.getFrameBytes(offset);
+    if (getUnsentBytes() + frameBytes > TransportRules.MAX_UNSENT_BYTES) {
       abort(CloseReason.LOST, "Send buffer exceeds " + TransportRules.MAX_UNSENT_BYTES + " bytes");
       return;
     }
-    if (sendBuffer == null) {
-      int expectedBytes = Math.min(2 * previousFlushBytes, SocketTransport.CACHED_BUFFER_BYTES);
-      sendBuffer =
-          loop.sendBuffers.takeBuffer(Math.max(expectedBytes, Integer.BYTES + messageBytes));
+    if (firstFrameOffset == FrameArena.NO_FRAME) {
+      firstFrameOffset = offset;
+      frames.addOwner(this);
       loop.addFlushTask(flushTask);
+    } else {
+      frames.linkFrames(lastFrameOffset, offset);
     }
-    sendBuffer.writeInt(messageBytes).writeBytes(writer.getArray(), 0, messageBytes);
+    lastFrameOffset = offset;
+    arenaBytes += frameBytes;
   }
 
   @Override
@@ -199,6 +208,59 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   }
 
   @Override
+  public boolean tryReadSocket() {
+    Socket plainSocket = socket;
+    if (plainSocket == null || closed || mayHavePartialFrame || !plainSocket.isOpen()) {
+      return false;
+    }
+    SocketBuffer buffer = loop.getSocketBuffer();
+    try {
+      for (int count = 0; count < MAX_READS_PER_ITERATION; count++) {
+        int byteCount = buffer.receiveBytes(plainSocket);
+        if (byteCount < 0) {
+          abort(CloseReason.LOST, "Closed by the remote end");
+        } else if (byteCount > 0) {
+          receiveInput(buffer.input, byteCount);
+        }
+        if (byteCount < SocketBuffer.CAPACITY || closed || !plainSocket.isOpen()) {
+          break;
+        } else if (mayHavePartialFrame) {
+          return false;
+        }
+      }
+    } catch (IOException failure) {
+      abort(CloseReason.LOST, failure.toString());
+    }
+    return true;
+  }
+
+  /** Delivers the complete frames of {@code input}, and passes the remainder to the decoder. */
+  private void receiveInput(byte[] input, int byteCount) {
+    lastReceiveNanos = loop.getActiveNanos();
+    ByteBuffer lengths = ByteBuffer.wrap(input);
+    int offset = 0;
+    try {
+      while (byteCount - offset >= Integer.BYTES && !closed && !loop.isStopped()) {
+        int frameBytes = lengths.getInt(offset);
+        if (!checkFrameLength(frameBytes) || frameBytes > byteCount - offset - Integer.BYTES) {
+          break;
+        }
+        receiveFrame(input, offset + Integer.BYTES, frameBytes);
+        offset += Integer.BYTES + frameBytes;
+      }
+    } catch (Throwable failure) {
+      loop.reportFatalError(failure);
+    }
+    if (offset < byteCount && !closed && !loop.isStopped()) {
+      ByteBuf remainder = PooledByteBufAllocator.DEFAULT.directBuffer(byteCount - offset);
+      requireNonNull(channel)
+          .pipeline()
+          .fireChannelRead(remainder.writeBytes(input, offset, byteCount - offset))
+          .fireChannelReadComplete();
+    }
+  }
+
+  @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
     lastReceiveNanos = loop.getActiveNanos();
     try {
@@ -217,6 +279,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) throws Exception {
     super.channelReadComplete(context);
+    mayHavePartialFrame = internalBuffer().isReadable();
     chargeBuffers();
   }
 
@@ -291,12 +354,23 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     newChannel.pipeline().addLast(this);
   }
 
-  /** Delivers the next frame of {@code input}; returns false if it is incomplete or malformed. */
+  /** Delivers the next frame of {@code input}; returns false if it is incomplete or too long. */
   private boolean receiveFrame(ByteBuf input) {
     if (input.readableBytes() < Integer.BYTES) {
       return false;
     }
     int frameBytes = input.getInt(input.readerIndex());
+    if (!checkFrameLength(frameBytes) || input.readableBytes() < Integer.BYTES + frameBytes) {
+      return false;
+    }
+    byte[] frame = loop.getDecodeBuffer(frameBytes);
+    input.skipBytes(Integer.BYTES).readBytes(frame, 0, frameBytes);
+    receiveFrame(frame, 0, frameBytes);
+    return true;
+  }
+
+  /** Returns false, and closes this connection, if {@code frameBytes} is invalid. */
+  private boolean checkFrameLength(int frameBytes) {
     int maxFrameBytes =
         peer == null
             ? Handshake.MAX_FRAME_BYTES
@@ -306,17 +380,16 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
           "Frame length " + frameBytes + " is outside the range from 0 to " + maxFrameBytes);
       return false;
     }
-    if (input.readableBytes() < Integer.BYTES + frameBytes) {
-      return false;
-    }
-    byte[] frame = loop.getDecodeBuffer(frameBytes);
-    input.skipBytes(Integer.BYTES).readBytes(frame, 0, frameBytes);
+    return true;
+  }
+
+  private void receiveFrame(byte[] input, int offset, int frameBytes) {
     Object value;
     try {
-      value = (peer == null ? Handshake.CODEC : MessageCodec.INSTANCE).decode(frame, 0, frameBytes);
+      value = (peer == null ? Handshake.CODEC : MessageCodec.INSTANCE).decode(input, offset, frameBytes);
     } catch (MalformedDataException failure) {
       refuseInput("Malformed frame: " + failure.getMessage());
-      return false;
+      return;
     }
     if (value instanceof ControllerMessage.ProtocolError error) {
       abort(CloseReason.LOST, "The remote end refused its input: " + error.detail());
@@ -337,7 +410,6 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     } else {
       refuseInput("The remote end may not send " + value.getClass().getName());
     }
-    return true;
   }
 
   /** Tells a client what was wrong with its input, if the socket takes it at once, and closes. */
@@ -406,24 +478,28 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
       reencodeQueuedMessages();
     }
     socket = SocketTransport.findPlainSocket(requireNonNull(channel), this);
+    if (socket != null) {
+      loop.setSocketReader(socket, this);
+    }
     loop.addFlushTask(flushTask);
     handler.onOpen(this);
   }
 
   /** Messages that were sent before the handshake may have fields that the peer cannot decode. */
   private void reencodeQueuedMessages() {
+    moveFramesToSendBuffer();
     ByteBuf queued = sendBuffer;
     if (queued != null) {
       sendBuffer = null;
       while (queued.isReadable()) {
         send(MessageCodec.INSTANCE.decode(queued.readSlice(queued.readInt())));
       }
-      loop.sendBuffers.releaseBuffer(queued);
+      queued.release();
     }
   }
 
   private long getUnsentBytes() {
-    return getQueuedBytes() + (sendBuffer == null ? 0 : sendBuffer.readableBytes());
+    return getQueuedBytes() + arenaBytes + (sendBuffer == null ? 0 : sendBuffer.readableBytes());
   }
 
   private long getQueuedBytes() {
@@ -434,23 +510,41 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     return SEND_LIMIT.high() + 1L - channel.bytesBeforeUnwritable();
   }
 
+  /** Appends this connection's frames in the loop's arena to {@link #sendBuffer}. */
+  void moveFramesToSendBuffer() {
+    if (firstFrameOffset == FrameArena.NO_FRAME) {
+      return;
+    }
+    if (sendBuffer == null) {
+      sendBuffer = PooledByteBufAllocator.DEFAULT.directBuffer(arenaBytes);
+    }
+    int startIndex = sendBuffer.ensureWritable(arenaBytes).writerIndex();
+    sendBuffer.writerIndex(startIndex + arenaBytes);
+    takeFrames(sendBuffer.internalNioBuffer(startIndex, arenaBytes));
+  }
+
+  private void takeFrames(ByteBuffer target) {
+    loop.frames.copyFrames(firstFrameOffset, target);
+    firstFrameOffset = FrameArena.NO_FRAME;
+    arenaBytes = 0;
+  }
+
   private void flushSendBuffer() {
+    if (channel == null || !isOpen()) {
+      return;
+    }
+    writeToSocket();
+    moveFramesToSendBuffer();
     ByteBuf frames = sendBuffer;
-    if (frames == null || channel == null || !isOpen()) {
+    if (frames == null) {
+      if (chargedBytes > 0) {
+        chargeBuffers();
+      }
       return;
     }
     sendBuffer = null;
-    previousFlushBytes = frames.readableBytes();
-    writeToSocket(frames);
-    mayHaveQueuedBytes |= frames.isReadable();
-    if (!frames.isReadable()) {
-      loop.sendBuffers.releaseBuffer(frames);
-    } else if (RetainedBuffers.isSparse(frames)) {
-      channel.writeAndFlush(RetainedBuffers.copyReadableBytes(frames), channel.voidPromise());
-      loop.sendBuffers.releaseBuffer(frames);
-    } else {
-      channel.writeAndFlush(frames, channel.voidPromise());
-    }
+    mayHaveQueuedBytes = true;
+    channel.writeAndFlush(RetainedBuffers.trimCapacity(frames), channel.voidPromise());
     chargeBuffers();
     if (chargedBytes > 0 && getUnsentBytes() > 0) {
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(unused -> chargeBuffers());
@@ -458,21 +552,31 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   }
 
   /**
-   * Consumes as much of {@code frames} as the socket takes at once, unless earlier bytes are
-   * queued. With thousands of connections, each object of the channel's write path is a cache miss.
+   * Writes the frames in the loop's arena, unless earlier bytes are unsent. What the socket does not
+   * take at once moves to {@link #sendBuffer}.
    */
-  private void writeToSocket(ByteBuf frames) {
+  private void writeToSocket() {
     // The descriptor of a closed socket may already belong to another file.
-    if (socket == null || !socket.isOpen() || getQueuedBytes() > 0) {
+    if (arenaBytes == 0
+        || arenaBytes > SocketBuffer.CAPACITY
+        || sendBuffer != null
+        || socket == null
+        || !socket.isOpen()
+        || getQueuedBytes() > 0) {
       return;
     }
     mayHaveQueuedBytes = false;
-    ByteBuffer bytes = frames.internalNioBuffer(frames.readerIndex(), frames.readableBytes());
+    SocketBuffer buffer = loop.getSocketBuffer();
+    ByteBuffer output = buffer.startOutput();
+    takeFrames(output);
     try {
-      frames.skipBytes(socket.send(bytes, bytes.position(), bytes.limit()));
+      buffer.sendBytes(socket);
     } catch (IOException failure) {
       // The channel repeats the write, and handles its failure after reading the remaining input.
       socket = null;
+    }
+    if (output.hasRemaining()) {
+      sendBuffer = PooledByteBufAllocator.DEFAULT.directBuffer(output.remaining()).writeBytes(output);
     }
   }
 
@@ -494,6 +598,8 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     closed = true;
     cancelHandshakeTimer();
     chargeBuffers();
+    firstFrameOffset = FrameArena.NO_FRAME;
+    arenaBytes = 0;
     if (sendBuffer != null) {
       sendBuffer.release();
       sendBuffer = null;

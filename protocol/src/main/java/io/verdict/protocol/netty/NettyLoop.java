@@ -1,5 +1,8 @@
 package io.verdict.protocol.netty;
 
+import io.netty.channel.unix.Socket;
+import io.netty.channel.IoHandlerFactory;
+import static java.util.Objects.requireNonNull;
 import static io.verdict.protocol.InvariantViolation.check;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -9,7 +12,6 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.FutureListener;
-import io.verdict.protocol.codec.ByteWriter;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
@@ -48,8 +50,7 @@ public final class NettyLoop implements EventLoop {
   final NettyNetwork network;
   final int loopIndex;
   final ManualIoEventLoop ioLoop;
-  final ByteWriter encodeBuffer = new ByteWriter();
-  final SendBufferPool sendBuffers = new SendBufferPool();
+  final FrameArena frames = new FrameArena();
 
   private final byte[] decodeBuffer = new byte[DECODE_BUFFER_BYTES];
   private final Thread thread;
@@ -60,6 +61,8 @@ public final class NettyLoop implements EventLoop {
   private final Queue<OneTimeTimer> dueTimers = new ArrayDeque<>();
   private final Queue<Runnable> beforeFlushTasks = new ArrayDeque<>();
   private final Queue<Runnable> flushTasks = new ArrayDeque<>();
+  private @Nullable DirectReadHandler ioHandler;
+  private @Nullable SocketBuffer socketBuffer;
   private int receivedMessageCount;
   private boolean stopRequested;
 
@@ -76,8 +79,14 @@ public final class NettyLoop implements EventLoop {
     this.pacer = pacer;
     this.thread = new FastThreadLocalThread(this::runLoop, threadName);
     this.thread.setDaemon(true);
+    IoHandlerFactory handlerFactory =
+        executor -> {
+          ioHandler =
+              new DirectReadHandler(SocketTransport.createIoHandlerFactory().newHandler(executor));
+          return ioHandler;
+        };
     this.ioLoop =
-        new ManualIoEventLoop(thread, SocketTransport.createIoHandlerFactory()) {
+        new ManualIoEventLoop(thread, handlerFactory) {
           @Override
           protected boolean canBlock() {
             return tasks.isEmpty() && dueTimers.isEmpty() && beforeFlushTasks.isEmpty();
@@ -231,6 +240,18 @@ public final class NettyLoop implements EventLoop {
     return byteCount <= decodeBuffer.length ? decodeBuffer : new byte[byteCount];
   }
 
+  void setSocketReader(Socket socket, DirectReadHandler.SocketReader reader) {
+    requireNonNull(ioHandler).setReader(socket, reader);
+  }
+
+  /** Requires the epoll transport. */
+  SocketBuffer getSocketBuffer() {
+    if (socketBuffer == null) {
+      socketBuffer = new SocketBuffer();
+    }
+    return socketBuffer;
+  }
+
   void countReceivedMessage() {
     receivedMessageCount++;
   }
@@ -277,7 +298,6 @@ public final class NettyLoop implements EventLoop {
     while (!ioLoop.isTerminated()) {
       ioLoop.runNow();
     }
-    sendBuffers.releaseFreeBuffers();
   }
 
   private void runIteration() {
@@ -323,6 +343,7 @@ public final class NettyLoop implements EventLoop {
     int taskCount = runSubmittedTasks();
     runAllTasks(beforeFlushTasks);
     runAllTasks(flushTasks);
+    frames.clearFrames();
     return taskCount;
   }
 

@@ -10,12 +10,12 @@ public final class RetainedBuffers {
   private RetainedBuffers() {}
 
   /** Returns whether less than half of the memory of {@code buffer} is readable. */
-  static boolean isSparse(ByteBuf buffer) {
+  private static boolean isSparse(ByteBuf buffer) {
     return buffer.readableBytes() < buffer.capacity() / 2;
   }
 
   /** Returns a copy without spare capacity, and leaves {@code buffer} as it is. */
-  static ByteBuf copyReadableBytes(ByteBuf buffer) {
+  private static ByteBuf copyReadableBytes(ByteBuf buffer) {
     int byteCount = buffer.readableBytes();
     return buffer
         .alloc()
