@@ -12,12 +12,25 @@ public final class MetadataFollower {
   /** An update that has been applied. */
   public record Change(MetadataDelta delta, MetadataImage.Update update) {}
 
-  private final MetadataImage image = new MetadataImage();
+  private final @Nullable SharedImages sharedImages;
+  private MetadataImage image;
 
-  /** Saves every write the cache misses of looking up its partition's replicas. */
+  /** Saves every write the sharedImages misses of looking up its partition's replicas. */
   private boolean areAllBrokersAlive;
 
   private boolean acceptsOlderSnapshot;
+
+  /** Creates a follower that modifies one image. */
+  public MetadataFollower() {
+    sharedImages = null;
+    image = new MetadataImage();
+  }
+
+  /** Creates a follower whose every update replaces its image by one from {@code sharedImages}. */
+  public MetadataFollower(SharedImages sharedImages) {
+    this.sharedImages = sharedImages;
+    image = sharedImages.addFollower();
+  }
 
   public MetadataImage getImage() {
     return image;
@@ -42,13 +55,25 @@ public final class MetadataFollower {
         || (!isSnapshot && message.baseVersion() != image.getVersion())) {
       return null;
     }
-    MetadataDelta delta = MetadataDelta.CODEC.decode(message.delta());
-    MetadataImage.Update update =
-        isSnapshot
-            ? image.applySnapshot(message.version(), delta)
-            : image.applyDelta(message.version(), delta);
+    Change change;
+    if (sharedImages == null) {
+      change = applyUpdate(image, message);
+    } else {
+      SharedImages.Transition transition = sharedImages.applyUpdate(image, message);
+      image = transition.result();
+      change = transition.change();
+    }
     areAllBrokersAlive = image.getBrokers().stream().allMatch(BrokerMetadata::alive);
-    return new Change(delta, update);
+    return change;
+  }
+
+  static Change applyUpdate(MetadataImage target, MetadataUpdate message) {
+    MetadataDelta delta = MetadataDelta.CODEC.decode(message.delta());
+    return new Change(
+        delta,
+        message.baseVersion() == 0
+            ? target.applySnapshot(message.version(), delta)
+            : target.applyDelta(message.version(), delta));
   }
 
   /** Returns whether a partition exists, and a majority of its replicas is alive. */

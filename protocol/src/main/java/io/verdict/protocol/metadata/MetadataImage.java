@@ -69,6 +69,30 @@ public final class MetadataImage implements ClusterMetadata {
     return image;
   }
 
+  /** Returns an independent image, which shares the immutable values of this one. */
+  public MetadataImage createCopy() {
+    MetadataImage copy = new MetadataImage();
+    copy.brokers.putAll(brokers);
+    copy.topicsByName.putAll(topicsByName);
+    copy.topicsById.putAll(topicsById);
+    List<Change> accessChanges = new ArrayList<>();
+    access.appendSnapshot(accessChanges);
+    accessChanges.forEach(change -> copy.access.applyChange((MetadataDelta.AccessChange) change));
+    copy.additions.putAll(additions);
+    copy.partitions = new Int2ObjectHashMap<>(partitions);
+    copy.sortedBrokers = sortedBrokers;
+    copy.nextGroupId = nextGroupId;
+    copy.reservedEndGroupId = reservedEndGroupId;
+    copy.unlocatedGroupBounds = unlocatedGroupBounds;
+    copy.rebalancing = rebalancing;
+    copy.isFenced = isFenced;
+    copy.impairments = impairments;
+    copy.clusterVersion = clusterVersion;
+    copy.timing = timing;
+    copy.version = version;
+    return copy;
+  }
+
   public Update applyDelta(long newVersion, MetadataDelta delta) {
     IntHashSet changed = new IntHashSet();
     IntHashSet rerouted = new IntHashSet();

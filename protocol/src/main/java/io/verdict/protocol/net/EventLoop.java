@@ -2,6 +2,7 @@ package io.verdict.protocol.net;
 
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -44,6 +45,14 @@ public interface EventLoop extends Clock, Executor {
    */
   default long getLoadIntervalNanos() {
     return 0;
+  }
+
+  /**
+   * Returns the instance of {@code type} that all users of this loop share, and creates it at the
+   * first call. It must be called on the loop.
+   */
+  default <T> T getSharedInstance(Class<T> type, Supplier<T> createInstance) {
+    return createInstance.get();
   }
 
   /** Returns the CPU time that this loop has used. It must be called on the loop. */

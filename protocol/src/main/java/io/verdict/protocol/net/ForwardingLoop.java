@@ -1,5 +1,6 @@
 package io.verdict.protocol.net;
 
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** One client's view of a shared loop. A subclass opens the connections. */
@@ -38,6 +39,11 @@ public abstract class ForwardingLoop<L extends EventLoop> implements EventLoop {
   @Override
   public long getLoadIntervalNanos() {
     return loop.getLoadIntervalNanos();
+  }
+
+  @Override
+  public <T> T getSharedInstance(Class<T> type, Supplier<T> createInstance) {
+    return loop.getSharedInstance(type, createInstance);
   }
 
   @Override

@@ -10,7 +10,6 @@ import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +25,7 @@ final class DirectReadHandler implements IoHandler {
   }
 
   private final IoHandler delegate;
-  private final Map<FileDescriptor, Handle> handlesBySocket = new IdentityHashMap<>();
+  private final IdentityHashMap<FileDescriptor, Handle> handlesBySocket = new IdentityHashMap<>();
 
   DirectReadHandler(IoHandler delegate) {
     this.delegate = delegate;

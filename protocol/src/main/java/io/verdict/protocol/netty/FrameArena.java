@@ -60,7 +60,9 @@ final class FrameArena {
   /** Copies the frame at {@code firstOffset} and its successors. */
   void copyFrames(int firstOffset, ByteBuffer target) {
     byte[] array = writer.getArray();
-    for (int offset = firstOffset; offset != NO_FRAME; offset = (int) FIXED_INT.get(array, offset)) {
+    for (int offset = firstOffset;
+        offset != NO_FRAME;
+        offset = (int) FIXED_INT.get(array, offset)) {
       target.put(array, offset + LINK_BYTES, getFrameBytes(offset));
     }
   }

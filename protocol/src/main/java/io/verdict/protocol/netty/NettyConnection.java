@@ -1,9 +1,9 @@
 package io.verdict.protocol.netty;
 
-import io.netty.buffer.PooledByteBufAllocator;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
@@ -40,7 +40,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection of the native protocol. It holds no buffer while it is idle. */
 @SuppressWarnings("FutureReturnValueIgnored") // I/O failures arrive at exceptionCaught.
-final class NettyConnection extends ByteToMessageDecoder implements Connection, DirectReadHandler.SocketReader {
+final class NettyConnection extends ByteToMessageDecoder
+    implements Connection, DirectReadHandler.SocketReader {
   private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** One sender must not starve the others. */
@@ -386,7 +387,9 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection, 
   private void receiveFrame(byte[] input, int offset, int frameBytes) {
     Object value;
     try {
-      value = (peer == null ? Handshake.CODEC : MessageCodec.INSTANCE).decode(input, offset, frameBytes);
+      value =
+          (peer == null ? Handshake.CODEC : MessageCodec.INSTANCE)
+              .decode(input, offset, frameBytes);
     } catch (MalformedDataException failure) {
       refuseInput("Malformed frame: " + failure.getMessage());
       return;
@@ -552,8 +555,8 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection, 
   }
 
   /**
-   * Writes the frames in the loop's arena, unless earlier bytes are unsent. What the socket does not
-   * take at once moves to {@link #sendBuffer}.
+   * Writes the frames in the loop's arena, unless earlier bytes are unsent. What the socket does
+   * not take at once moves to {@link #sendBuffer}.
    */
   private void writeToSocket() {
     // The descriptor of a closed socket may already belong to another file.
@@ -576,7 +579,8 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection, 
       socket = null;
     }
     if (output.hasRemaining()) {
-      sendBuffer = PooledByteBufAllocator.DEFAULT.directBuffer(output.remaining()).writeBytes(output);
+      sendBuffer =
+          PooledByteBufAllocator.DEFAULT.directBuffer(output.remaining()).writeBytes(output);
     }
   }
 

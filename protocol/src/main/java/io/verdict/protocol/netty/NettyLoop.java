@@ -1,13 +1,13 @@
 package io.verdict.protocol.netty;
 
-import io.netty.channel.unix.Socket;
-import io.netty.channel.IoHandlerFactory;
-import static java.util.Objects.requireNonNull;
 import static io.verdict.protocol.InvariantViolation.check;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.Channel;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ManualIoEventLoop;
+import io.netty.channel.unix.Socket;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
@@ -23,11 +23,14 @@ import io.verdict.protocol.security.Credentials;
 import io.verdict.protocol.trace.Tracer;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +59,7 @@ public final class NettyLoop implements EventLoop {
   private final Thread thread;
   private final LoopPacer pacer;
   private final ActiveClock activeClock = new ActiveClock(getMonotonicNanos());
+  private final Map<Class<?>, Object> sharedInstances = new HashMap<>();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<OneTimeTimer> dueTimers = new ArrayDeque<>();
@@ -117,6 +121,12 @@ public final class NettyLoop implements EventLoop {
   @Override
   public long getLoadIntervalNanos() {
     return pacer.getLoadIntervalNanos();
+  }
+
+  @Override
+  public <T> T getSharedInstance(Class<T> type, Supplier<T> createInstance) {
+    checkThread();
+    return type.cast(sharedInstances.computeIfAbsent(type, unused -> createInstance.get()));
   }
 
   @Override

@@ -18,7 +18,9 @@ final class SocketBuffer {
   private final ByteBuffer memory = ByteBuffer.allocateDirect(CAPACITY);
   private final long address = Buffer.memoryAddress(memory);
 
-  /** Returns the number of bytes that it has read into {@link #input}, or -1 at the stream's end. */
+  /**
+   * Returns the number of bytes that it has read into {@link #input}, or -1 at the stream's end.
+   */
   int receiveBytes(Socket socket) throws IOException {
     int byteCount = socket.recvAddress(address, 0, CAPACITY);
     if (byteCount > 0) {

@@ -152,6 +152,52 @@ class NettyNetworkTest {
   }
 
   @Test
+  void receivesAFrameThatIsSplitAtAnyByte() throws Exception {
+    byte[] message = MessageCodec.INSTANCE.encode(REQUEST);
+    ByteBuffer frames = ByteBuffer.allocate(2 * (Integer.BYTES + message.length));
+    frames.putInt(message.length).put(message).putInt(message.length).put(message);
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      exchangeHandshake(socket, 1, 99);
+      DataInputStream input = new DataInputStream(socket.getInputStream());
+      for (int splitIndex = frames.limit() / 2; splitIndex < frames.limit(); splitIndex++) {
+        // The first echo shows that the server has read the start of the second frame.
+        socket.getOutputStream().write(frames.array(), 0, splitIndex);
+        assertThat(input.readNBytes(input.readInt())).isEqualTo(message);
+        socket.getOutputStream().write(frames.array(), splitIndex, frames.limit() - splitIndex);
+        assertThat(input.readNBytes(input.readInt())).isEqualTo(message);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 3_000, 30_000})
+  void separatesTheInterleavedFramesOfOneIteration(int payloadBytes) throws Exception {
+    List<RecordingHandler> handlers = List.of(new RecordingHandler(), new RecordingHandler());
+    List<Connection> connections = new ArrayList<>();
+    for (RecordingHandler handler : handlers) {
+      connections.add(callOnLoop(clientLoop, () -> clientLoop.connect(address, 0, handler)));
+      handler.peers.take();
+    }
+    Random random = new Random(1);
+    List<Write> writes = new ArrayList<>();
+    for (int index = 0; index < 60; index++) {
+      byte[] payload = new byte[payloadBytes];
+      random.nextBytes(payload);
+      writes.add(createWrite(payload));
+    }
+    clientLoop.execute(
+        () -> {
+          for (int index = 0; index < writes.size(); index++) {
+            connections.get(index % 2).send(writes.get(index));
+          }
+        });
+    for (int index = 0; index < writes.size(); index++) {
+      assertThat(((Write) handlers.get(index % 2).messages.take()).batch())
+          .isEqualTo(writes.get(index).batch());
+    }
+  }
+
+  @Test
   void acceptsManyConnectionsInOneIteration() throws Exception {
     int connectionCount = 40;
     EventLoop loop = client.getLoops().get(0);

@@ -8,9 +8,12 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.PacketCounts;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** An event loop whose iterations start after a short random delay, and by default take no time. */
@@ -35,6 +38,7 @@ sealed class SimulatedLoop implements EventLoop permits MeteredLoop {
   final Queue<NetworkEvent> networkEvents = new ArrayDeque<>();
   final Queue<Runnable> tasks = new ArrayDeque<>();
 
+  private final Map<Class<?>, Object> sharedInstances = new HashMap<>();
   private final RandomGenerator random;
   private final Set<SimulatedTimer> activeTimers = Sets.newIdentityHashSet();
   private final Queue<Runnable> beforeFlushTasks = new ArrayDeque<>();
@@ -78,6 +82,11 @@ sealed class SimulatedLoop implements EventLoop permits MeteredLoop {
   @Override
   public PacketCounts getPacketCounts() {
     return process.samplePacketCounts();
+  }
+
+  @Override
+  public <T> T getSharedInstance(Class<T> type, Supplier<T> createInstance) {
+    return type.cast(sharedInstances.computeIfAbsent(type, unused -> createInstance.get()));
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.verdict.client.internal.producer.CallStatistics;
 import io.verdict.protocol.cluster.MetadataFollower;
 import io.verdict.protocol.cluster.RequestTable;
 import io.verdict.protocol.cluster.RetryScheduler;
+import io.verdict.protocol.cluster.SharedImages;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.Description;
 import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
@@ -69,7 +70,7 @@ public final class GatewayClient implements GatewayPool.Owner {
 
   private final EventLoop loop;
   private final BrokerExclusion brokerExclusion;
-  private final MetadataFollower follower = new MetadataFollower();
+  private final MetadataFollower follower;
   private final GatewayPool pool;
   private final EventLoop.Timer timer;
   private Listener listener;
@@ -88,10 +89,12 @@ public final class GatewayClient implements GatewayPool.Owner {
   public GatewayClient(EventLoop loop, ClientConfig config, Listener listener) {
     this.loop = loop;
     this.listener = listener;
+    follower = new MetadataFollower(loop.getSharedInstance(SharedImages.class, SharedImages::new));
     brokerExclusion = config.getBrokerExclusion();
     maxLeaderConnections = config.getLong("max.leader.connections");
     retries =
-        new RetryScheduler(loop, follower.getImage()::getTiming, config.createBackoff(RESEND_RATE));
+        new RetryScheduler(
+            loop, () -> getMetadata().getTiming(), config.createBackoff(RESEND_RATE));
     retries.setTransferTime(this::getTransferNanos);
     runWitness = new RunWitness(loop, follower::getImage);
     pool =
