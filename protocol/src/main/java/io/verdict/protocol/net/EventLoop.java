@@ -37,6 +37,14 @@ public interface EventLoop extends Clock, Executor {
   /** Runs {@code task} once at the end of this iteration; such a task may add further ones. */
   void runBeforeFlush(Runnable task);
 
+  /**
+   * Returns a monotonic time from the handling of the current socket read, timer or batch of tasks,
+   * which saves reading the clock for each message. It must be called on the loop.
+   */
+  default long getRecentNanos() {
+    return getMonotonicNanos();
+  }
+
   RandomGenerator getRandom();
 
   /**

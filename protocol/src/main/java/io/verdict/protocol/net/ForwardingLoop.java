@@ -62,6 +62,11 @@ public abstract class ForwardingLoop<L extends EventLoop> implements EventLoop {
   }
 
   @Override
+  public long getRecentNanos() {
+    return loop.getRecentNanos();
+  }
+
+  @Override
   public long getActiveNanos() {
     return loop.getActiveNanos();
   }

@@ -237,7 +237,7 @@ final class NettyConnection extends ByteToMessageDecoder
 
   /** Delivers the complete frames of {@code input}, and passes the remainder to the decoder. */
   private void receiveInput(byte[] input, int byteCount) {
-    lastReceiveNanos = loop.getActiveNanos();
+    lastReceiveNanos = loop.recordSocketRead();
     ByteBuffer lengths = ByteBuffer.wrap(input);
     int offset = 0;
     try {
@@ -263,7 +263,7 @@ final class NettyConnection extends ByteToMessageDecoder
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
-    lastReceiveNanos = loop.getActiveNanos();
+    lastReceiveNanos = loop.recordSocketRead();
     try {
       boolean received = true;
       while (received && !closed && !loop.isStopped()) {

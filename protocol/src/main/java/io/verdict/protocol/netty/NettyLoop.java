@@ -39,6 +39,8 @@ public final class NettyLoop implements EventLoop {
   /** In the past, so that a timestamp of zero is never recent. */
   private static final long CLOCK_ORIGIN_NANOS = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
 
+  private static final long UNREAD_NANOS = -1;
+
   private static final int DECODE_BUFFER_BYTES = 256 << 10;
 
   /**
@@ -67,6 +69,7 @@ public final class NettyLoop implements EventLoop {
   private final Queue<Runnable> flushTasks = new ArrayDeque<>();
   private @Nullable DirectReadHandler ioHandler;
   private @Nullable SocketBuffer socketBuffer;
+  private long recentNanos = UNREAD_NANOS;
   private int receivedMessageCount;
   private boolean stopRequested;
 
@@ -101,6 +104,14 @@ public final class NettyLoop implements EventLoop {
   @Override
   public long getMonotonicNanos() {
     return System.nanoTime() - CLOCK_ORIGIN_NANOS;
+  }
+
+  @Override
+  public long getRecentNanos() {
+    if (recentNanos == UNREAD_NANOS) {
+      recentNanos = getMonotonicNanos();
+    }
+    return recentNanos;
   }
 
   @Override
@@ -262,6 +273,12 @@ public final class NettyLoop implements EventLoop {
     return socketBuffer;
   }
 
+  /** Returns the active time, and renews {@link #getRecentNanos}. */
+  long recordSocketRead() {
+    recentNanos = getMonotonicNanos();
+    return activeClock.getActiveNanos(recentNanos);
+  }
+
   void countReceivedMessage() {
     receivedMessageCount++;
   }
@@ -274,6 +291,7 @@ public final class NettyLoop implements EventLoop {
   void runGuarded(Runnable task) {
     if (!stopped) {
       try {
+        recentNanos = UNREAD_NANOS;
         task.run();
       } catch (Throwable failure) {
         reportFatalError(failure);
@@ -314,6 +332,7 @@ public final class NettyLoop implements EventLoop {
     long startNanos = getMonotonicNanos();
     activeClock.recordTick(startNanos);
     receivedMessageCount = 0;
+    recentNanos = UNREAD_NANOS;
     int ioEventCount = ioLoop.run(ActiveClock.TICK_INTERVAL_NANOS);
     runDueTimers();
     int taskCount = runTasksAndFlush();
@@ -350,6 +369,7 @@ public final class NettyLoop implements EventLoop {
   /** Returns the number of submitted tasks that ran. */
   private int runTasksAndFlush() {
     hasUrgentTask = false;
+    recentNanos = UNREAD_NANOS;
     int taskCount = runSubmittedTasks();
     runAllTasks(beforeFlushTasks);
     runAllTasks(flushTasks);
@@ -358,9 +378,14 @@ public final class NettyLoop implements EventLoop {
   }
 
   private void runDueTimers() {
-    long deadlineNanos = getMonotonicNanos() + MAX_TIMER_NANOS;
-    while (!dueTimers.isEmpty() && !stopped && getMonotonicNanos() < deadlineNanos) {
+    if (dueTimers.isEmpty()) {
+      return;
+    }
+    recentNanos = getMonotonicNanos();
+    long deadlineNanos = recentNanos + MAX_TIMER_NANOS;
+    while (!dueTimers.isEmpty() && !stopped && recentNanos < deadlineNanos) {
       dueTimers.remove().runUnlessCancelled();
+      recentNanos = getMonotonicNanos();
     }
   }
 

@@ -621,6 +621,19 @@ class NettyNetworkTest {
   }
 
   @Test
+  void renewsTheRecentTimeForATimer() throws Exception {
+    long delayNanos = MILLISECONDS.toNanos(20);
+    CompletableFuture<Long> elapsedNanos = new CompletableFuture<>();
+    clientLoop.execute(
+        () -> {
+          long startNanos = clientLoop.getRecentNanos();
+          clientLoop.schedule(
+              delayNanos, () -> elapsedNanos.complete(clientLoop.getRecentNanos() - startNanos));
+        });
+    assertThat(elapsedNanos.get()).isGreaterThanOrEqualTo(delayNanos);
+  }
+
+  @Test
   void excludesBlockedTimeFromActiveClock() throws Exception {
     long elapsedActiveNanos =
         callOnLoop(
