@@ -105,9 +105,10 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
     claims = clients.claims();
     this.handler = handler;
     this.monotonicClock = monotonicClock;
+    RangeStore rangeStore = new RangeStore(clients.rangeStore());
     resources =
         new ArrayList<>(
-            List.of(consumer, clients.rangeStore(), claims.producer(), claims.resolver()));
+            List.of(consumer, rangeStore, claims.producer(), claims.resolver()));
     Executor taskExecutor = executor == null ? createHandlerThread(resources) : executor;
     deliveries =
         new DeliveryQueue<>(
@@ -119,7 +120,7 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
     topicEpochs = new TopicEpochs(clients.findTopic());
     completedRanges =
         new CompletedRanges<>(
-            consumer, clients.rangeStore(), clients.clusterId(), topicEpochs::findTopicId);
+            consumer, rangeStore, clients.clusterId(), topicEpochs::findTopicId);
     nextIdleCheckNanos = monotonicClock.getAsLong();
     nextCommitNanos = nextIdleCheckNanos + COMMIT_INTERVAL.toNanos();
     consumer.subscribe(topics, new RebalanceListener());
@@ -326,18 +327,41 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
         && deliveries.startDelivery());
   }
 
+  /** Waits for the cluster only while no task runs, so that a commit delays no busy consumer. */
   private void storeCompletionsIfDue() {
-    if (completedRanges.hasChanges()
-        && (monotonicClock.getAsLong() - nextCommitNanos >= 0
-            || deliveries.shouldStoreCompletions())) {
+    if (!deliveries.hasTasks()) {
       storeCompletions();
+      return;
+    }
+    if (completedRanges.hasEndedWrite()) {
+      finishWrite(/* awaitsCommit= */ false);
+    }
+    if (!completedRanges.hasPendingWrite()
+        && completedRanges.hasChanges()
+        && (monotonicClock.getAsLong() - nextCommitNanos >= 0 || deliveries.hasManyUnstored())) {
+      startWrite();
     }
   }
 
   private void storeCompletions() {
-    completedRanges.storeRanges();
-    finishedCount += deliveries.removeStored(completedRanges::isStored);
+    if (completedRanges.hasPendingWrite()) {
+      finishWrite(/* awaitsCommit= */ true);
+    }
+    if (completedRanges.hasChanges()) {
+      startWrite();
+      finishWrite(/* awaitsCommit= */ true);
+    }
+  }
+
+  private void startWrite() {
+    completedRanges.startWrite();
+    deliveries.markCompletionsWritten();
     nextCommitNanos = monotonicClock.getAsLong() + COMMIT_INTERVAL.toNanos();
+  }
+
+  private void finishWrite(boolean awaitsCommit) {
+    completedRanges.finishWrite(awaitsCommit);
+    finishedCount += deliveries.removeStored(completedRanges::isStored);
   }
 
   /** Leaves no claim of {@code partitions} without a stored completion or a release. */
@@ -346,9 +370,7 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
       if (!deliveries.drainPartitions(Set.copyOf(partitions), DRAIN_TIMEOUT)) {
         LOGGER.warn("Calls for {} have not ended within {}", partitions, DRAIN_TIMEOUT);
       }
-      if (completedRanges.hasChanges()) {
-        storeCompletions();
-      }
+      storeCompletions();
     } catch (InterruptedException interrupt) {
       Thread.currentThread().interrupt();
     } catch (KafkaException failure) {

@@ -1,5 +1,6 @@
 package io.verdict.client.consumer;
 
+import org.apache.kafka.common.errors.InterruptException;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CommitFailedException;
@@ -38,8 +40,20 @@ import org.slf4j.LoggerFactory;
  * name had that id both before and after their fetch.
  */
 final class CompletedRanges<K, V> {
+  /** One partition's part of a write. It is obsolete once the partition has another progress. */
+  private record Update(
+      ReadProgress progress,
+      UUID topicId,
+      OffsetAndMetadata range,
+      @Nullable OffsetAndMetadata lastStoredRange,
+      OffsetAndMetadata groupOffset) {}
+
+  private record Write(
+      Map<TopicPartition, Update> updates,
+      Future<Map<TopicPartition, OffsetAndMetadata>> writtenRanges) {}
+
   private final Consumer<K, V> source;
-  private final Consumer<?, ?> store;
+  private final RangeStore store;
   private final UUID clusterId;
   private final Function<String, Optional<UUID>> findTopicId;
   private final CutoverCheck cutoverCheck;
@@ -61,9 +75,14 @@ final class CompletedRanges<K, V> {
   /** For each range that was too fragmented to store, the offset at which its copy ends. */
   private final Map<TopicPartition, Long> firstOmittedOffsets = new HashMap<>();
 
+  private @Nullable Write pendingWrite;
+
+  /** Only a synchronous commit throws its failure, so one follows each asynchronous failure. */
+  private boolean hasFailedCommit;
+
   CompletedRanges(
       Consumer<K, V> source,
-      Consumer<?, ?> store,
+      RangeStore store,
       UUID clusterId,
       Function<String, Optional<UUID>> findTopicId) {
     this.source = source;
@@ -84,7 +103,7 @@ final class CompletedRanges<K, V> {
     Map<TopicPartition, OffsetAndMetadata> groupOffsets =
         unloaded.isEmpty() ? Map.of() : source.committed(unloaded);
     Map<TopicPartition, OffsetAndMetadata> storedOffsets =
-        unloaded.isEmpty() ? Map.of() : store.committed(unloaded);
+        unloaded.isEmpty() ? Map.of() : store.readOffsets(unloaded);
     Map<String, UUID> newTopicIds = new HashMap<>();
     for (TopicPartition partition : unloaded) {
       if (CompletedRange.decodeRange(clusterId, groupOffsets.get(partition)).isEmpty()
@@ -170,13 +189,12 @@ final class CompletedRanges<K, V> {
     };
   }
 
-  /** Stores the completions and commits the group's offsets, except those of deleted topics. */
-  void storeRanges() {
+  /** Starts to store the completions, except those of deleted topics. No write may be pending. */
+  void startWrite() {
     changedPartitions.retainAll(progress.keySet());
     Map<TopicPartition, UUID> currentIds = findTopicIds(changedPartitions);
-    Map<TopicPartition, OffsetAndMetadata> latestOffsets = store.committed(currentIds.keySet());
-    Map<TopicPartition, OffsetAndMetadata> storedOffsets = new HashMap<>();
-    Map<TopicPartition, OffsetAndMetadata> groupOffsets = new HashMap<>();
+    Map<TopicPartition, Update> updates = new HashMap<>();
+    Map<TopicPartition, OffsetAndMetadata> encodedRanges = new HashMap<>();
     for (TopicPartition partition : changedPartitions) {
       UUID topicId = requireNonNull(topicIds.get(partition));
       firstOmittedOffsets.remove(partition);
@@ -190,33 +208,98 @@ final class CompletedRanges<K, V> {
               topicId, earlier == null ? CompletedRange.NO_CUTOVER : earlier.getCutoverOffset());
       CompletedRange range = ranges.merge(partition, added, CompletedRange::mergeRange);
       OffsetAndMetadata encoded = range.encodeRange(clusterId);
-      if (!hasSuccessor(partition, topicId, latestOffsets.get(partition), encoded.offset())) {
-        storedOffsets.put(partition, encoded);
-      }
-      groupOffsets.put(partition, own.getGroupOffset(encoded.metadata()));
+      encodedRanges.put(partition, encoded);
+      updates.put(
+          partition,
+          new Update(
+              own,
+              topicId,
+              encoded,
+              lastStoredOffsets.get(partition),
+              own.getGroupOffset(encoded.metadata())));
       long encodedEnd =
           CompletedRange.decodeRange(clusterId, encoded).orElseThrow().getLastEndOffset();
       if (encodedEnd < range.getLastEndOffset()) {
         firstOmittedOffsets.put(partition, encodedEnd);
       }
     }
-    store.commitSync(storedOffsets);
-    lastStoredOffsets.putAll(storedOffsets);
+    pendingWrite =
+        new Write(
+            updates,
+            store.writeOffsets(
+                encodedRanges,
+                (partition, stored) ->
+                    hasSuccessor(requireNonNull(updates.get(partition)), stored)));
+    changedPartitions.clear();
+  }
+
+  boolean hasPendingWrite() {
+    return pendingWrite != null;
+  }
+
+  boolean hasEndedWrite() {
+    return pendingWrite != null && pendingWrite.writtenRanges().isDone();
+  }
+
+  /**
+   * Waits for the pending write, and then commits the group's offsets. After an exception, a later
+   * write covers the same completions.
+   *
+   * @param awaitsCommit whether to wait for the commit of the group's offsets too
+   */
+  void finishWrite(boolean awaitsCommit) {
+    Write write = requireNonNull(pendingWrite);
+    pendingWrite = null;
     try {
-      source.commitSync(groupOffsets);
-      changedPartitions.clear();
+      Map<TopicPartition, OffsetAndMetadata> writtenRanges =
+          RangeStore.awaitResult(write.writtenRanges());
+      Map<TopicPartition, OffsetAndMetadata> groupOffsets = new HashMap<>();
+      write
+          .updates()
+          .forEach(
+              (partition, update) -> {
+                if (update.progress().equals(progress.get(partition))) {
+                  groupOffsets.put(partition, update.groupOffset());
+                  lastStoredOffsets.compute(partition, writtenRanges::getOrDefault);
+                }
+              });
+      commitGroupOffsets(groupOffsets, awaitsCommit);
     } catch (CommitFailedException | RebalanceInProgressException rebalance) {
       // A next owner finds these records in the completed ranges. Otherwise this one commits later.
+      changedPartitions.addAll(write.updates().keySet());
       LoggerFactory.getLogger(AtMostOnceConsumer.class)
           .debug("A rebalance prevented an offset commit", rebalance);
+    } catch (InterruptException interrupt) {
+      pendingWrite = write;
+      throw interrupt;
+    } catch (RuntimeException failure) {
+      changedPartitions.addAll(write.updates().keySet());
+      throw failure;
     }
+  }
+
+  private void commitGroupOffsets(
+      Map<TopicPartition, OffsetAndMetadata> offsets, boolean awaitsCommit) {
+    if (awaitsCommit || hasFailedCommit) {
+      source.commitSync(offsets);
+      hasFailedCommit = false;
+      return;
+    }
+    source.commitAsync(
+        offsets,
+        (unused, failure) -> {
+          if (failure != null) {
+            hasFailedCommit = true;
+            changedPartitions.addAll(offsets.keySet());
+          }
+        });
   }
 
   boolean hasChanges() {
     return !changedPartitions.isEmpty();
   }
 
-  /** Requires that {@code record} was complete before the latest {@link #storeRanges}. */
+  /** Requires that {@code record} was complete before the latest write, which has ended. */
   boolean isStored(ConsumerRecord<K, V> record) {
     Long firstOmittedOffset =
         firstOmittedOffsets.get(new TopicPartition(record.topic(), record.partition()));
@@ -236,12 +319,15 @@ final class CompletedRanges<K, V> {
     partitions.forEach(firstOmittedOffsets::remove);
   }
 
-  /** A consumer that was paused during a poll must not replace its successor's longer range. */
-  private boolean hasSuccessor(
-      TopicPartition partition, UUID topicId, @Nullable OffsetAndMetadata stored, long endOffset) {
-    return !Objects.equals(stored, lastStoredOffsets.get(partition))
+  /**
+   * A consumer that was paused during a poll must not replace its successor's longer range. The
+   * store's thread calls this.
+   */
+  private boolean hasSuccessor(Update update, @Nullable OffsetAndMetadata stored) {
+    return !Objects.equals(stored, update.lastStoredRange())
         && CompletedRange.decodeRange(clusterId, stored)
-            .filter(range -> range.matchesTopic(topicId) && range.endOffset() >= endOffset)
+            .filter(range -> range.matchesTopic(update.topicId()))
+            .filter(range -> range.endOffset() >= update.range().offset())
             .isPresent();
   }
 

@@ -8,13 +8,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * which left no claims here. Offsets that MirrorMaker has translated are only lower bounds, so they
  * do not replace a {@link Cutover}.
  */
-record CutoverCheck(Consumer<?, ?> source, Consumer<?, ?> store, UUID clusterId) {
+record CutoverCheck(Consumer<?, ?> source, RangeStore store, UUID clusterId) {
   /** config/mirror-maker-migrate.properties adds it to every record. */
   static final String MIRRORED_HEADER = "verdict.mirrored";
 
@@ -65,8 +63,7 @@ record CutoverCheck(Consumer<?, ?> source, Consumer<?, ?> store, UUID clusterId)
                     .orElse(Instant.EPOCH)
                     .minus(MAX_TOPIC_CLOCK_SKEW)));
     Set<TopicPartition> partitions = Cutover.listPartitions(source, topic);
-    for (Consumer<?, ?> group : List.of(source, store)) {
-      Map<TopicPartition, OffsetAndMetadata> offsets = group.committed(partitions);
+    for (var offsets : List.of(source.committed(partitions), store.readOffsets(partitions))) {
       partitions.removeIf(
           partition -> CompletedRange.decodeRange(clusterId, offsets.get(partition)).isPresent());
     }

@@ -50,6 +50,7 @@ final class DeliveryQueue<K, V> {
     final OrderingKey orderingKey;
     final long sequence = nextSequence++;
     boolean isInFlight;
+    boolean isWritten;
     long retryNanos;
     long releaseBackoffNanos = FIRST_RELEASE_BACKOFF.toNanos();
 
@@ -141,15 +142,24 @@ final class DeliveryQueue<K, V> {
     return successors.isEmpty() && unstored.isEmpty();
   }
 
-  /** Returns whether storing the completions later would gain nothing, or delay other records. */
-  boolean shouldStoreCompletions() {
-    return tasks.isEmpty() || unstored.size() > maxInFlightCount / 4;
+  boolean hasTasks() {
+    return !tasks.isEmpty();
   }
 
-  /** Ends the completed deliveries that {@code isStored} accepts, and returns their number. */
+  /** Returns whether storing the completions later would delay other records. */
+  boolean hasManyUnstored() {
+    return unstored.size() > maxInFlightCount / 4;
+  }
+
+  /** Notes that a write with every current completion has started. */
+  void markCompletionsWritten() {
+    unstored.forEach(entry -> entry.isWritten = true);
+  }
+
+  /** Ends the written deliveries that {@code isStored} accepts, and returns their number. */
   int removeStored(Predicate<ConsumerRecord<K, V>> isStored) {
     int earlierCount = unstored.size();
-    removeEntries(unstored, entry -> isStored.test(entry.delivery.record));
+    removeEntries(unstored, entry -> entry.isWritten && isStored.test(entry.delivery.record));
     return earlierCount - unstored.size();
   }
 

@@ -1,5 +1,7 @@
 package io.verdict.client.consumer;
 
+import java.util.concurrent.Semaphore;
+import org.apache.kafka.common.KafkaException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -74,6 +76,12 @@ class AtMostOnceConsumerTest {
       new MockConsumer<>("earliest") {
         @Override
         public void close() {} // The next consumer reads the same offsets.
+
+        @Override
+        public void commitSync(Map<TopicPartition, OffsetAndMetadata> offsets) {
+          beforeRangeWrite.run();
+          super.commitSync(offsets);
+        }
       };
   private final List<String> calls = new CopyOnWriteArrayList<>();
   private final List<String> failingCalls = new ArrayList<>();
@@ -92,6 +100,7 @@ class AtMostOnceConsumerTest {
   private long timestamp = 1;
   private long otherFirstTimestamp = Long.MAX_VALUE;
   private Executor executor = Runnable::run;
+  private volatile Runnable beforeRangeWrite = () -> {};
   private Runnable afterCall = () -> {};
 
   @BeforeEach
@@ -602,6 +611,44 @@ class AtMostOnceConsumerTest {
 
     assertThat(finishedCount).isOne();
     assertThat(attempts).hasSize(3);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void startsCallsDuringAWriteAndReportsOnlyItsCompletions() {
+    Semaphore writePermits = new Semaphore(0);
+    beforeRangeWrite = writePermits::acquireUninterruptibly;
+    getCallResult(1).complete(true);
+    var consumer = openAsyncConsumer(10, "a", "b");
+    waitUntil(consumer, () -> assertThat(writePermits.hasQueuedThreads()).isTrue());
+
+    getCallResult(2).complete(true);
+    addRecords(2, "c", "c");
+    waitForCalls(consumer, "process a0", "process b1", "process c2", "process c3");
+    assertThat(finishedCount).isZero();
+
+    writePermits.release();
+    waitUntil(consumer, () -> assertThat(finishedCount).isPositive());
+    assertThat(finishedCount).isOne();
+    writePermits.release();
+    waitUntil(consumer, () -> assertThat(finishedCount).isEqualTo(2));
+  }
+
+  @Test
+  void throwsTheFailureOfABackgroundWriteAndRepeatsIt() {
+    beforeRangeWrite =
+        () -> {
+          beforeRangeWrite = () -> {};
+          throw new KafkaException("Injected");
+        };
+    getCallResult(1).complete(true);
+    var consumer = openAsyncConsumer(10, "a", "b");
+
+    assertThatThrownBy(() -> waitUntil(consumer, () -> assertThat(finishedCount).isOne()))
+        .hasMessage("Injected");
+
+    waitUntil(consumer, () -> assertThat(finishedCount).isOne());
+    assertThat(rangeStore.committed(Set.of(PARTITION)).get(PARTITION).metadata()).endsWith("+1,1");
   }
 
   @Test
