@@ -30,7 +30,10 @@ final class JdbcCheckout implements AutoCloseable {
   /** The steps at which a fault can occur, and the XA method that follows each. */
   enum Step {
     STATEMENTS_RUN("prepare"),
-    PREPARED("recover"),
+    /** Only a checkout that has closed its connection lists the branches. */
+    UNVERIFIED("recover"),
+    /** The hook runs after this method instead. */
+    PREPARED("prepare"),
     DECIDED("commit");
 
     final String nextMethodName;
@@ -82,7 +85,13 @@ final class JdbcCheckout implements AutoCloseable {
 
   /** The row and the record have the order's id and a value that is unique to this call. */
   Outcome placeOrder(String orderId) throws SQLException {
-    return committer.commitWork(orderId, connection -> insertOrder(connection, orderId));
+    return committer.commitWork(orderId, connection -> {
+      List<ProducerRecord<String, String>> records = insertOrder(connection, orderId);
+      if (hooks.containsKey(Step.UNVERIFIED)) {
+        connection.close();
+      }
+      return records;
+    });
   }
 
   static List<ProducerRecord<String, String>> insertOrder(Connection connection, String orderId)
@@ -119,7 +128,11 @@ final class JdbcCheckout implements AutoCloseable {
               for (Step step : hooks.keySet()) {
                 if (step.nextMethodName.equals(method.getName())
                     && Thread.currentThread().equals(caller)) {
-                  return hooks.remove(step).runCall(original);
+                  if (step != Step.PREPARED) {
+                    return hooks.remove(step).runCall(original);
+                  }
+                  Object vote = original.call();
+                  return hooks.remove(step).runCall(() -> vote);
                 }
               }
               Class<?> resultType = method.getReturnType();

@@ -1,5 +1,6 @@
 package io.verdict.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -123,8 +124,9 @@ class JdbcCommitterIT {
     assertThat(listRows("closed")).isEmpty();
   }
 
-  @Test
-  void commitsNothingAfterAFailedStatementThatTheApplicationIgnores() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsNothingAfterAFailedStatementThatTheApplicationIgnores(boolean closesConnection) {
     assertThatThrownBy(
             () ->
                 checkout.committer.commitWork(
@@ -134,6 +136,9 @@ class JdbcCommitterIT {
                       try (Statement statement = connection.createStatement()) {
                         assertThat(catchThrowable(() -> statement.execute("SELECT 1 / 0")))
                             .isNotNull();
+                      }
+                      if (closesConnection) {
+                        connection.close();
                       }
                       return records;
                     }))
@@ -240,17 +245,18 @@ class JdbcCommitterIT {
           return original.call();
         });
 
-    if (step == Step.DECIDED) {
+    boolean isCommitted = step == Step.PREPARED || step == Step.DECIDED;
+    if (isCommitted) {
       assertThat(checkout.placeOrder("database-" + step)).isInstanceOf(Committed.class);
     } else {
       assertThatThrownBy(() -> checkout.placeOrder("database-" + step))
           .isInstanceOf(SQLException.class);
     }
 
-    assertThat(commitOrder("database-" + step).duplicate()).isEqualTo(step == Step.DECIDED);
+    assertThat(commitOrder("database-" + step).duplicate()).isEqualTo(isCommitted);
   }
 
-  /** The client sends nothing between the first two steps, so they are one case for the cluster. */
+  /** The client sends nothing until the branch is prepared, so the earlier steps are one case for the cluster. */
   @ParameterizedTest
   @EnumSource(names = {"PREPARED", "DECIDED"})
   void commitsOnceThroughKilledLeaders(Step step) throws IOException {

@@ -1,5 +1,6 @@
 package io.verdict.jdbc;
 
+import java.sql.PreparedStatement;
 import io.verdict.protocol.transaction.TransactionHandle;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -25,6 +26,9 @@ final class XaSession implements AutoCloseable {
   private final Consumer<BranchAlert> alertHandler;
   private boolean isIdle = true;
 
+  /** Whether {@link #probeTransaction} has shown that the branch has no failed statement. */
+  private boolean isProbed;
+
   XaSession(XAConnection xaConnection, Consumer<BranchAlert> alertHandler) {
     this.xaConnection = xaConnection;
     this.alertHandler = alertHandler;
@@ -46,6 +50,7 @@ final class XaSession implements AutoCloseable {
     List<ProducerRecord<K, V>> records;
     try {
       records = work.runStatements(connection);
+      isProbed = probeTransaction(connection, handle);
     } catch (SQLException | RuntimeException failure) {
       try {
         getResource().end(xid, XAResource.TMFAIL);
@@ -66,8 +71,7 @@ final class XaSession implements AutoCloseable {
       isIdle = true;
       return false;
     }
-    // After a failed statement, PostgreSQL executes PREPARE TRANSACTION as a successful ROLLBACK.
-    if (!listPreparedBranches().contains(handle)) {
+    if (!isProbed && !listPreparedBranches().contains(handle)) {
       throw new SQLTransactionRollbackException(
           "The database rolled back transaction %s instead of preparing it, as after a failed statement"
               .formatted(handle));
@@ -120,6 +124,29 @@ final class XaSession implements AutoCloseable {
       xaConnection.close();
     } catch (SQLException failure) {
       LOGGER.debug("Cannot close a database connection", failure);
+    }
+  }
+
+  /**
+   * After a failed statement, PostgreSQL executes PREPARE TRANSACTION as a successful ROLLBACK, but
+   * refuses any query. That query is far cheaper than a list of all prepared branches.
+   *
+   * @return false for another database, or if the application has closed {@code connection}
+   */
+  private static boolean probeTransaction(Connection connection, TransactionHandle handle)
+      throws SQLException {
+    if (connection.isClosed()
+        || !connection.getMetaData().getDatabaseProductName().equals("PostgreSQL")) {
+      return false;
+    }
+    try (PreparedStatement probe = connection.prepareStatement("SELECT 1")) {
+      probe.execute();
+      return true;
+    } catch (SQLException failure) {
+      throw new SQLTransactionRollbackException(
+          "The database cannot prepare transaction %s: %s".formatted(handle, failure.getMessage()),
+          failure.getSQLState(),
+          failure);
     }
   }
 
