@@ -45,6 +45,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [The Kafka protocol](decisions/kafka-protocol.md)
 - [Transaction protocol V1, for librdkafka](decisions/kafka-transactions-v1.md)
 - [One broker is the leader of every partition for kafkajs](decisions/kafkajs-proxy.md)
+- [A cutover time for idempotency keys](decisions/key-cutover-time.md)
 - [One filter in front of the key store](decisions/key-filter.md)
 - [The idempotency key store](decisions/key-store.md)
 - [Partition leadership follows service](decisions/leadership-follows-service.md)

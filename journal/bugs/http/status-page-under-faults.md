@@ -12,6 +12,7 @@
 At 150 checkouts/s on six real nodes, `/v1/cluster` then gave 150 to 151 commits/s beside a paused broker. With two controllers paused it stayed at Outage,
 with about 145 refusals/s, and its data was never over 4 s old.
 
-**Open:** a blocker without a `transactional.id` is named by its producer id. The shard does not store a `client.id`.
+**A blocker without a `transactional.id`** was named only by its producer id. Its producer now sends its `client.id` after it has opened an epoch, and with each refresh.
+The home shard's leader keeps it in memory, so a new leader lacks it for up to a minute. Logging it would add a record format for a name that only helps a diagnosis.
 
-**Tests:** `HttpIT.showsAnOutageInChromium`, `showsTheStatusPageInChromium`.
+**Tests:** `HttpIT.showsAnOutageInChromium`, `showsTheStatusPageInChromium`, `namesABlockerWithoutATransactionalIdByItsClientId`.

@@ -1,13 +1,18 @@
 package io.verdict.cli;
 
+import io.verdict.client.ToolRequests;
+import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.PastedText;
+import io.verdict.protocol.transaction.KeyAge;
 import io.verdict.protocol.transaction.Limits;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import picocli.CommandLine.Command;
@@ -16,8 +21,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code verdict key}. */
-@Command(name = "key", description = "Import idempotency keys.")
+@Command(name = "key", description = "Import idempotency keys, and declare their cutover time.")
 final class KeyCommand {
+  record CutoverReport(String cutoverTime) {}
+
   @Command(
       name = "import",
       description =
@@ -49,6 +56,36 @@ final class KeyCommand {
       output.printReport(report, report::formatText);
       return report.closedCount() == 0 ? ExitCode.SUCCESS : ExitCode.ABORTED;
     }
+  }
+
+  @Command(
+      name = "cutover",
+      description =
+          "Declare that keys created before TIME may have committed in another system. Unless such"
+              + " a key is stored, a call with its creation time then gets EXPIRED and commits"
+              + " nothing. This replaces an earlier declaration, and is safe to repeat.")
+  void declareCutover(
+      @Parameters(
+              paramLabel = "TIME",
+              description = "A past time with a UTC offset, such as 2027-01-31T09:30:00Z, or now.")
+          String timeText,
+      @Mixin ClientOptions client,
+      @Mixin OutputOptions output)
+      throws IOException {
+    Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+    Instant time =
+        timeText.strip().equalsIgnoreCase("now") ? now : KeyAge.parseCreationTime("TIME", timeText);
+    if (time.truncatedTo(ChronoUnit.MILLIS).isAfter(now) || time.isBefore(Instant.EPOCH)) {
+      throw new IllegalArgumentException(
+          "TIME must be from %s to the current time, %s, but is %s"
+              .formatted(Instant.EPOCH, now, time));
+    }
+    try (VerdictAdmin admin = client.openAdmin()) {
+      new ToolRequests(admin).declareKeyCutover(time);
+    }
+    output.printReport(
+        new CutoverReport(time.toString()),
+        () -> "Unstored keys that were created before %s now get EXPIRED.".formatted(time));
   }
 
   private static void readKeys(Path file, boolean isExact, Consumer<String> action)

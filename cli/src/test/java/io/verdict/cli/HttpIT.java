@@ -108,6 +108,27 @@ class HttpIT {
   }
 
   @Test
+  void namesABlockerWithoutATransactionalIdByItsClientId() {
+    Map<String, Object> properties = cluster.createClientProperties();
+    properties.put("transaction.timeout.ms", 300_000);
+    properties.put("client.id", "cart-service");
+    try (var named =
+        VerdictProducer.open(properties, new StringSerializer(), new StringSerializer())) {
+      Transaction transaction = named.beginTransaction();
+      named.sendRecord(transaction, ORDER.get(0));
+      named.flushTransaction(transaction);
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () ->
+                  assertThat(broker.getPath("/v1/cluster").body())
+                      .containsPattern("client.id .?cart-service.? of User:ANONYMOUS"));
+      named.abortTransaction(transaction);
+    }
+  }
+
+  @Test
   void explainsACommitAsTheCommandLineDoes() throws Exception {
     Instant startTime = Instant.now().minusSeconds(1);
     Committed committed = (Committed) producer.commitRecords("explained", ORDER);

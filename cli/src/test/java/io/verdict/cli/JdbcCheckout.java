@@ -85,13 +85,15 @@ final class JdbcCheckout implements AutoCloseable {
 
   /** The row and the record have the order's id and a value that is unique to this call. */
   Outcome placeOrder(String orderId) throws SQLException {
-    return committer.commitWork(orderId, connection -> {
-      List<ProducerRecord<String, String>> records = insertOrder(connection, orderId);
-      if (hooks.containsKey(Step.UNVERIFIED)) {
-        connection.close();
-      }
-      return records;
-    });
+    return committer.commitWork(
+        orderId,
+        connection -> {
+          List<ProducerRecord<String, String>> records = insertOrder(connection, orderId);
+          if (hooks.containsKey(Step.UNVERIFIED)) {
+            connection.close();
+          }
+          return records;
+        });
   }
 
   static List<ProducerRecord<String, String>> insertOrder(Connection connection, String orderId)

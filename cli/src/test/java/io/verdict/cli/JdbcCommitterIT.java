@@ -1,6 +1,5 @@
 package io.verdict.cli;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -41,6 +40,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After each test, the rows of PostgreSQL must equal the records, with one for each key. */
 @EnabledIfEnvironmentVariable(named = PostgresqlServer.DIRECTORY_VARIABLE, matches = ".+")
@@ -256,7 +256,10 @@ class JdbcCommitterIT {
     assertThat(commitOrder("database-" + step).duplicate()).isEqualTo(isCommitted);
   }
 
-  /** The client sends nothing until the branch is prepared, so the earlier steps are one case for the cluster. */
+  /**
+   * The client sends nothing until the branch is prepared, so the earlier steps are one case for
+   * the cluster.
+   */
   @ParameterizedTest
   @EnumSource(names = {"PREPARED", "DECIDED"})
   void commitsOnceThroughKilledLeaders(Step step) throws IOException {

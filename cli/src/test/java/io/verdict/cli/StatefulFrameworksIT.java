@@ -307,22 +307,7 @@ class StatefulFrameworksIT {
   }
 
   private JavaProcess startMirrorMaker(String name, String kafkaServers) throws IOException {
-    String file =
-        writeProperties(
-            "../config/mirror-maker-" + name + ".properties",
-            "kafka.bootstrap.servers=" + kafkaServers,
-            "verdict.bootstrap.servers=" + verdictServers,
-            "listeners=http://127.0.0.1:" + FreePorts.reserveRange(1),
-            "plugin.discovery=service_load",
-            // The Kafka cluster has one node.
-            "kafka.config.storage.replication.factor=1",
-            "kafka.offset.storage.replication.factor=1",
-            "kafka.status.storage.replication.factor=1",
-            "replication.factor=-1",
-            "checkpoints.topic.replication.factor=-1",
-            "offset-syncs.topic.replication.factor=-1");
-    return JavaProcess.startProcess(
-        directory, "kafka-connect", List.of("org.apache.kafka.connect.mirror.MirrorMaker", file));
+    return MirrorMaker.startProcess(directory, name, kafkaServers, verdictServers);
   }
 
   /** Copies the file {@code source}, appends {@code overrides}, and returns the copy's path. */

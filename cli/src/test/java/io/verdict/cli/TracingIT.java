@@ -9,6 +9,7 @@ import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.context.Scope;
 import io.opentelemetry.sdk.testing.junit5.OpenTelemetryExtension;
 import io.verdict.client.Committed;
+import io.verdict.client.Outcome;
 import io.verdict.client.VerdictProducer;
 import io.verdict.client.kafka.VerdictKafkaProducer;
 import java.io.IOException;
@@ -17,11 +18,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -40,7 +44,7 @@ class TracingIT {
   @BeforeAll
   static void startCluster() throws IOException {
     cluster = TestCluster.startCluster(1, 1);
-    for (String topic : List.of("native", "http")) {
+    for (String topic : List.of("native", "http", "retried")) {
       cluster.runClientCommand(
           "topic", "create", topic, "--partitions=1", "--replication-factor=1");
     }
@@ -92,6 +96,40 @@ class TracingIT {
         .allMatch(commit -> commit.getParentSpanId().equals(spanId))
         .map(commit -> commit.getAttributes().get(AttributeKey.stringKey("verdict.outcome")))
         .containsExactlyInAnyOrder("COMMITTED", "COMMITTED", "COMMITTED", "UNKNOWN");
+  }
+
+  @Test
+  void emitsEachCallsOutcomeAndKeepsTheTraceThroughAKilledController() throws IOException {
+    List<ProducerRecord<String, String>> records = List.of(new ProducerRecord<>("retried", "paid"));
+    Map<String, Object> properties = cluster.createClientProperties();
+    properties.put("commit.timeout.ms", 2_000);
+    Span span = TELEMETRY.getOpenTelemetry().getTracer("test").spanBuilder("checkout").startSpan();
+    List<String> outcomes = new ArrayList<>();
+    try (var producer =
+            VerdictProducer.open(properties, new StringSerializer(), new StringSerializer());
+        Scope unused = span.makeCurrent()) {
+      Callable<Boolean> commitOrder =
+          () -> {
+            Outcome outcome = producer.commitRecords("retried", records);
+            outcomes.add(outcome.getClass().getSimpleName().toUpperCase(Locale.ROOT));
+            return outcome instanceof Committed;
+          };
+      cluster.processes().getNode(1).killProcess();
+      await().pollInSameThread().atMost(TIMEOUT).until(commitOrder, isCommitted -> !isCommitted);
+      cluster.processes().startCluster();
+      await().pollInSameThread().atMost(TIMEOUT).until(commitOrder);
+    }
+
+    assertThat(readHeaders("retried", 1))
+        .singleElement(InstanceOfAssertFactories.LIST)
+        .singleElement()
+        .asString()
+        .contains(span.getSpanContext().getTraceId() + "-" + span.getSpanContext().getSpanId());
+    await().atMost(TIMEOUT).until(() -> TELEMETRY.getSpans().size() == outcomes.size());
+    assertThat(TELEMETRY.getSpans())
+        .map(commit -> commit.getAttributes().get(AttributeKey.stringKey("verdict.outcome")))
+        .containsExactlyInAnyOrderElementsOf(outcomes)
+        .contains("UNKNOWN", "COMMITTED");
   }
 
   @Test

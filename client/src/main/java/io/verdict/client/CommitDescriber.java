@@ -73,8 +73,8 @@ public final class CommitDescriber {
     return admin
         .getOwnerAsync(handle)
         .thenAccept(principal -> owner = principal)
-        .thenCompose(unused -> new ToolRequests(admin).findTransactionalId(handle))
-        .thenAccept(id -> transactionalId = id.orElse(null))
+        .thenCompose(unused -> new ToolRequests(admin).findProducerNames(handle))
+        .thenAccept(names -> transactionalId = names.transactionalId())
         .thenCompose(
             unused ->
                 admin.<CommitCalls.Entry>startCall(

@@ -7,14 +7,15 @@ import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.ControllerMessage.AccessDescription;
 import io.verdict.protocol.message.HealthMessage.GroupStates;
 import io.verdict.protocol.message.HealthMessage.NodeHealth;
+import io.verdict.protocol.message.HealthMessage.TransactionalIdResult;
 import io.verdict.protocol.message.NodeMessage;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.PartitionSummary;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -58,6 +59,19 @@ public record ToolRequests(VerdictAdmin admin) {
   /** The blocking form of {@link #acknowledgeLossAsync}. */
   public ClusterLoss acknowledgeLoss(ClusterLoss loss) {
     return admin.awaitCall(() -> acknowledgeLossAsync(loss));
+  }
+
+  /**
+   * Declares that keys created before {@code cutoverTime} may have committed in another system, and
+   * replaces an earlier declaration. It needs ALTER on the cluster.
+   */
+  public CompletableFuture<Boolean> declareKeyCutoverAsync(Instant cutoverTime) {
+    return admin.startCall((calls, call) -> calls.keys.declareCutover(call, cutoverTime));
+  }
+
+  /** The blocking form of {@link #declareKeyCutoverAsync}. */
+  public void declareKeyCutover(Instant cutoverTime) {
+    admin.awaitCall(() -> declareKeyCutoverAsync(cutoverTime));
   }
 
   /** Returns the ACLs and SCRAM users, which {@link VerdictAdmin#performOperation} changes. */
@@ -105,9 +119,12 @@ public record ToolRequests(VerdictAdmin admin) {
     return admin.awaitCall(() -> admin.startCall(AdminCalls::getPartitionSummary));
   }
 
-  /** Returns the transactional id of a transaction's producer. It needs DESCRIBE on the cluster. */
-  public CompletableFuture<Optional<String>> findTransactionalId(TransactionHandle handle) {
-    return admin.startCall((calls, call) -> calls.findTransactionalId(call, handle));
+  /**
+   * Returns the transactional id and client id of a transaction's producer. It needs DESCRIBE on
+   * the cluster.
+   */
+  public CompletableFuture<TransactionalIdResult> findProducerNames(TransactionHandle handle) {
+    return admin.startCall((calls, call) -> calls.findProducerNames(call, handle));
   }
 
   /** Merges partition leaders' reports by transaction, oldest first. */

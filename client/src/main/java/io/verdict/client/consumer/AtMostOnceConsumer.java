@@ -107,8 +107,7 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
     this.monotonicClock = monotonicClock;
     RangeStore rangeStore = new RangeStore(clients.rangeStore());
     resources =
-        new ArrayList<>(
-            List.of(consumer, rangeStore, claims.producer(), claims.resolver()));
+        new ArrayList<>(List.of(consumer, rangeStore, claims.producer(), claims.resolver()));
     Executor taskExecutor = executor == null ? createHandlerThread(resources) : executor;
     deliveries =
         new DeliveryQueue<>(
@@ -119,8 +118,7 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
     deserializationRetries = new DeserializationRetries(monotonicClock);
     topicEpochs = new TopicEpochs(clients.findTopic());
     completedRanges =
-        new CompletedRanges<>(
-            consumer, rangeStore, clients.clusterId(), topicEpochs::findTopicId);
+        new CompletedRanges<>(consumer, rangeStore, clients.clusterId(), topicEpochs::findTopicId);
     nextIdleCheckNanos = monotonicClock.getAsLong();
     nextCommitNanos = nextIdleCheckNanos + COMMIT_INTERVAL.toNanos();
     consumer.subscribe(topics, new RebalanceListener());

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * file serves both.
  */
 public final class ClientConfig {
+  private static final String DEFAULT_CLIENT_ID = "verdict-client";
+
   /** Leaves time to deliver the outcome within the promised 10 s, even from the watchdog. */
   private static final int MAX_COMMIT_TIMEOUT_MILLIS = 9_500;
 
@@ -39,7 +41,7 @@ public final class ClientConfig {
 
   static {
     defineProperty("bootstrap.servers", ConfigDef.Type.LIST, ConfigDef.NO_DEFAULT_VALUE, null);
-    defineProperty("client.id", ConfigDef.Type.STRING, "verdict-client", null);
+    defineProperty("client.id", ConfigDef.Type.STRING, DEFAULT_CLIENT_ID, null);
     defineProperty("client.rack", ConfigDef.Type.STRING, "", null);
     defineProperty("default.api.timeout.ms", ConfigDef.Type.INT, 30_000, atLeast(1));
     defineProperty("retry.backoff.ms", ConfigDef.Type.INT, 10, between(1, 1_000));
@@ -134,6 +136,12 @@ public final class ClientConfig {
 
   public List<Address> getBootstrapAddresses() {
     return bootstrapAddresses;
+  }
+
+  /** Returns null unless the application has set {@code client.id}. */
+  public @Nullable String getCustomClientId() {
+    String clientId = getString("client.id");
+    return clientId.isEmpty() || clientId.equals(DEFAULT_CLIENT_ID) ? null : clientId;
   }
 
   public @Nullable String getTransactionalId() {

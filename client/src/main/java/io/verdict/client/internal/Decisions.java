@@ -16,7 +16,7 @@ public final class Decisions {
       "The transaction held back other producers' records beyond the brokers' transaction.blocking.timeout.ms. Readers cannot pass a transaction once its producer has ended a later one in the same partition, so use a separate producer for long transactions";
 
   public static final String EXPIRED_DETAIL =
-      "The key is older than the retention horizon, or its handle is older than the resolve window, and no commit of it is stored; it may have been committed (EXPIRED)";
+      "The key is older than the retention horizon or the declared cutover, or its handle is older than the resolve window, and no commit of it is stored; it may have been committed (EXPIRED)";
   public static final String LOST_DETAIL =
       "A restore or a recovery of the cluster may have lost this outcome; it may have been committed (OUTCOME_LOST). For a new key, pass its creation time, or have the operator run `verdict loss acknowledge`";
 

@@ -15,6 +15,7 @@ import io.verdict.protocol.message.CoordinatorMessage.ResolveDatedHandle;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
 import io.verdict.protocol.message.HealthMessage.FindTransactionalId;
 import io.verdict.protocol.message.LossMessage.AcknowledgeLoss;
+import io.verdict.protocol.message.LossMessage.DeclareKeyCutover;
 import io.verdict.protocol.message.LossMessage.GetLoss;
 import io.verdict.protocol.message.Message;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +73,7 @@ public final class MissingPermissions {
       return "describe on the cluster";
     } else if (request instanceof AuditMessage) {
       return "read on the cluster";
-    } else if (request instanceof AcknowledgeLoss) {
+    } else if (request instanceof AcknowledgeLoss || request instanceof DeclareKeyCutover) {
       return "alter on the cluster";
     }
     return "the request " + request.getClass().getSimpleName();

@@ -1,8 +1,8 @@
 package io.verdict.jdbc;
 
-import java.sql.PreparedStatement;
 import io.verdict.protocol.transaction.TransactionHandle;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
 import java.util.Arrays;

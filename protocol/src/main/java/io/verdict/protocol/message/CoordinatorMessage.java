@@ -176,9 +176,17 @@ public sealed interface CoordinatorMessage extends Message {
   /**
    * Fetches a shard's log time. At the home shard it also keeps the epoch from being closed as
    * idle.
+   *
+   * @param clientId the application's {@code client.id}, by which tools name the producer
    */
   @Tag(11)
-  record RefreshProducer(int shard, long producerId, int epoch) implements CoordinatorMessage {}
+  record RefreshProducer(
+      int shard, long producerId, int epoch, @TaggedField(0) @Nullable String clientId)
+      implements CoordinatorMessage {
+    public RefreshProducer(int shard, long producerId, int epoch) {
+      this(shard, producerId, epoch, null);
+    }
+  }
 
   /** Answers {@link RefreshProducer} with a committed log time. */
   @Tag(12)

@@ -61,10 +61,19 @@ public sealed interface HealthMessage extends Message {
   @Tag(4)
   record FindTransactionalId(long requestId, long producerId) implements HealthMessage {}
 
-  /** Answers {@link FindTransactionalId}; {@code transactionalId} is null if there is none. */
+  /** Answers {@link FindTransactionalId}. An id is null if the shard knows none. */
   @Tag(5)
-  record TransactionalIdResult(long requestId, ErrorCode error, @Nullable String transactionalId)
-      implements HealthMessage {}
+  record TransactionalIdResult(
+      long requestId,
+      ErrorCode error,
+      @Nullable String transactionalId,
+      @TaggedField(0) @Nullable String clientId)
+      implements HealthMessage {
+    public TransactionalIdResult(
+        long requestId, ErrorCode error, @Nullable String transactionalId) {
+      this(requestId, error, transactionalId, null);
+    }
+  }
 
   /** Asks the receiving node which groups it leads. It needs wire version 3. */
   @Tag(10)

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Messages about restores, recoveries and rollbacks, from wire version 3. */
+/** Messages about restores, recoveries, rollbacks and migrations, from wire version 3. */
 public sealed interface LossMessage extends Message {
   /** Asks a shard's leader for its last loss. */
   @Tag(1)
@@ -101,6 +101,13 @@ public sealed interface LossMessage extends Message {
   @Tag(13)
   record GenerationNotice(@Nullable Generation generation, boolean isActive)
       implements LossMessage, NodeOnly {}
+
+  /**
+   * Tells a shard's leader that keys older than {@code ageMillis} may have committed in another
+   * system. It needs cluster version 4. A {@link LossStatus} without a loss confirms it.
+   */
+  @Tag(14)
+  record DeclareKeyCutover(long requestId, int shard, long ageMillis) implements LossMessage {}
 
   /**
    * The history of a cluster from one recovery to the next.

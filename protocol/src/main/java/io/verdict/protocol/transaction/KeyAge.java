@@ -15,6 +15,12 @@ import java.util.concurrent.TimeUnit;
  *     measured, which bounds the delay of the request
  */
 public record KeyAge(long ageMillis, long logTimeMillis) {
+  /**
+   * A client repeats a dated query that took longer than this. It is less than any restore takes,
+   * and than the key horizon's allowance for delays.
+   */
+  public static final long MAX_QUERY_DELAY_MILLIS = 1_000;
+
   /** Returns the age of {@code creationTime}, which is 0 if that is in the future. */
   public static long computeAgeMillis(Instant creationTime, Clock clock) {
     Instant now = Instant.ofEpochMilli(clock.getWallClockMillis());

@@ -456,7 +456,12 @@ public final class Coordinator {
     Shard shard = getShard(message.shard());
     if (shard != null) {
       connection.send(new LogTime(message.shard(), shard.getLogTimeMillis()));
-      runIfLeader(message.shard(), leader -> leader.evictor().refreshProducer(message));
+      runIfLeader(
+          message.shard(),
+          leader -> {
+            leader.evictor().refreshProducer(message);
+            leader.directory().recordClientId(connection, message);
+          });
     }
   }
 
@@ -521,6 +526,15 @@ public final class Coordinator {
                 message.requestId(),
                 message.shard(),
                 OptionalLong.of(message.lossId())));
+    dispatcher.register(
+        LossMessage.DeclareKeyCutover.class,
+        (connection, message) ->
+            routeToLeader(
+                message.shard() >= 0 && message.shard() < shardCount && message.ageMillis() >= 0,
+                message.shard(),
+                leader -> leader.cutovers().handleRequest(connection, message),
+                error ->
+                    connection.send(new LossMessage.LossStatus(message.requestId(), error, null))));
     dispatcher.register(
         LossMessage.ReportRollback.class,
         (connection, message) ->

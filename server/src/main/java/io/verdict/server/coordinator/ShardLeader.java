@@ -32,6 +32,7 @@ record ShardLeader(
     ProducerDirectory directory,
     CurrentTransactionFinder currentTransactions,
     LossAcknowledger losses,
+    CutoverDeclarer cutovers,
     DeletionMarker deletions,
     DecisionReader decisions) {
 
@@ -71,6 +72,7 @@ record ShardLeader(
         new ProducerDirectory(state, store, log, transactions),
         new CurrentTransactionFinder(state, store, log, transactions),
         new LossAcknowledger(state, log),
+        new CutoverDeclarer(log, context.cluster().getMetadata()),
         new DeletionMarker(state, log, context),
         new DecisionReader(state, store, log, replica));
   }

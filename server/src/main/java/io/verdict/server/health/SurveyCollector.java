@@ -11,6 +11,7 @@ import io.verdict.protocol.PastedText;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.HealthMessage.GroupStates;
 import io.verdict.protocol.message.HealthMessage.NodeHealth;
+import io.verdict.protocol.message.HealthMessage.TransactionalIdResult;
 import io.verdict.protocol.message.NodeMessage.NodeStatus;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.server.health.ClusterSurvey.Blocker;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the nodes themselves, because the metadata stops changing when the controllers lose their
@@ -124,17 +126,23 @@ public record SurveyCollector(VerdictAdmin admin, Duration responseTimeout) {
 
   private CompletableFuture<Blocker> findOwner(OpenTransaction transaction) {
     TransactionHandle handle = transaction.handle();
-    return limitWait(new ToolRequests(admin).findTransactionalId(handle))
+    return limitWait(new ToolRequests(admin).findProducerNames(handle))
         .thenCombine(
             limitWait(admin.getOwnerAsync(handle)),
-            (transactionalId, principal) ->
+            (names, principal) ->
                 new Blocker(
                     transaction,
-                    transactionalId
-                            .flatMap(id -> id)
-                            .map(id -> "transactional.id " + PastedText.formatVisibly(id))
-                            .orElse(formatProducer(handle))
+                    names.map(SurveyCollector::formatNames).orElse(formatProducer(handle))
                         + principal.map(name -> " of " + name).orElse("")));
+  }
+
+  private static @Nullable String formatNames(TransactionalIdResult names) {
+    if (names.transactionalId() != null) {
+      return "transactional.id " + PastedText.formatVisibly(names.transactionalId());
+    }
+    return names.clientId() == null
+        ? null
+        : "client.id " + PastedText.formatVisibly(names.clientId());
   }
 
   private static String formatProducer(TransactionHandle handle) {

@@ -304,6 +304,10 @@ public final class MessageGuard {
         (principal, request) -> authorizeOnCluster(principal, ALTER),
         (request, error) -> new LossMessage.LossStatus(request.requestId(), error, null));
     addRule(
+        LossMessage.DeclareKeyCutover.class,
+        (principal, request) -> authorizeOnCluster(principal, ALTER),
+        (request, error) -> new LossMessage.LossStatus(request.requestId(), error, null));
+    addRule(
         TraceMessage.TakeTrace.class,
         (principal, take) -> authorizeOnCluster(principal, ALTER),
         (take, error) -> new TraceMessage.Trace(error, 0, List.of()));

@@ -188,7 +188,8 @@ public final class AdminCalls {
         response -> call.complete((HealthMessage.GroupStates) response));
   }
 
-  public void findTransactionalId(Call<Optional<String>> call, TransactionHandle handle) {
+  public void findProducerNames(
+      Call<HealthMessage.TransactionalIdResult> call, TransactionHandle handle) {
     handle.checkCluster(session.getDescription().clusterId());
     long producerId = handle.transactionId().producerId();
     long requestId = session.createRequestId();
@@ -198,10 +199,7 @@ public final class AdminCalls {
             Shards.getHomeShard(producerId, session.getDescription().shardCount())),
         NodeIdentity.NO_NODE,
         new HealthMessage.FindTransactionalId(requestId, producerId),
-        response ->
-            call.complete(
-                Optional.ofNullable(
-                    ((HealthMessage.TransactionalIdResult) response).transactionalId())));
+        response -> call.complete((HealthMessage.TransactionalIdResult) response));
   }
 
   public List<OpenTransaction> mergeOpenTransactions(List<BrokerMessage.OpenTransaction> reports) {

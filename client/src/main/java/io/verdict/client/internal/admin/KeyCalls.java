@@ -15,26 +15,29 @@ import io.verdict.protocol.message.CoordinatorMessage.LookupKeyHandle;
 import io.verdict.protocol.message.CoordinatorMessage.QueryDatedKey;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveDatedHandle;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
+import io.verdict.protocol.message.LossMessage.DeclareKeyCutover;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.transaction.KeyAge;
 import io.verdict.protocol.transaction.KeyHandle;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.Shards;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The protocol of the admin calls about idempotency keys. Confined to the event loop. */
 public record KeyCalls(AdminSession session, Clock clock) {
-
-  /** Less than any restore takes, and than the key horizon's allowance for delays. */
-  private static final long MAX_AGE_ERROR_MILLIS = 1_000;
 
   void resolveHandle(Call<FinalOutcome> call, KeyHandle handle) {
 
@@ -48,6 +51,33 @@ public record KeyCalls(AdminSession session, Clock clock) {
         response ->
             convertStatus(
                 call, handle.key(), response, status -> call.complete(toOutcome(handle, status))));
+  }
+
+  /** Declares the cutover on every shard. A request's delay moves it later, which is safe. */
+  public void declareCutover(Call<Boolean> call, Instant cutoverTime) {
+    call.runWithCurrentMetadata(
+        () -> {
+          if (session.cluster.getMetadata().getClusterVersion() < Versions.V4) {
+            throw new IllegalStateException("A key cutover needs cluster version 4");
+          }
+          int shardCount = session.getDescription().shardCount();
+          long ageMillis = KeyAge.computeAgeMillis(cutoverTime, clock);
+          Set<Integer> answeredShards = new HashSet<>();
+          for (int shard : IntStream.range(0, shardCount).toArray()) {
+            long requestId = session.createRequestId();
+            call.sendRequest(
+                requestId,
+                GroupIds.getShardGroupId(shard),
+                NodeIdentity.NO_NODE,
+                new DeclareKeyCutover(requestId, shard, ageMillis),
+                response -> {
+                  answeredShards.add(shard);
+                  if (answeredShards.size() == shardCount) {
+                    call.complete(true);
+                  }
+                });
+          }
+        });
   }
 
   public void lookupHandle(Call<KeyStatus> call, KeyHandle handle) {
@@ -98,7 +128,7 @@ public record KeyCalls(AdminSession session, Clock clock) {
         requestId -> new QueryDatedKey(requestId, key, ageMillis, resolve),
         response -> {
           long delayMillis = TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - sendNanos);
-          long maxDelayMillis = marginMillis + MAX_AGE_ERROR_MILLIS;
+          long maxDelayMillis = marginMillis + KeyAge.MAX_QUERY_DELAY_MILLIS;
           convertStatus(
               call,
               key,

@@ -34,6 +34,10 @@ final class ProducerEpochManager {
   private final TransactionRegistry registry;
   private final int shardCount;
   private final @Nullable String transactionalId;
+
+  /** Names a producer without a transactional id. Its home shard's leader keeps it in memory. */
+  private final @Nullable String clientId;
+
   private final Consumer<ErrorCode> onOpenResult;
 
   /** At most one request, with the shard that it is for. */
@@ -73,6 +77,7 @@ final class ProducerEpochManager {
     checkedInterruptionNanos = interruptionNanos.clone();
     this.onOpenResult = onOpenResult;
     transactionalId = config.getTransactionalId();
+    clientId = transactionalId == null ? config.getCustomClientId() : null;
     openRequests = view.createRequestTable();
   }
 
@@ -133,6 +138,9 @@ final class ProducerEpochManager {
       epoch = response.epoch();
       lastRefreshNanos = loop.getMonotonicNanos();
       registry.setEpoch(producerId, epoch);
+      if (clientId != null) {
+        sendRefresh(Shards.getHomeShard(producerId, shardCount));
+      }
     } else if (response.error() == ErrorCode.PRODUCER_FENCED) {
       fenced = true;
       registry.markFenced();
@@ -154,11 +162,15 @@ final class ProducerEpochManager {
           checkedInterruptionNanos[shard] = interruptionNanos[shard];
         }
         shardsWithQuorumAtRefresh.set(shard, view.hasQuorum(GroupIds.getShardGroupId(shard)));
-        view.sendToLeader(
-            GroupIds.getShardGroupId(shard),
-            new CoordinatorMessage.RefreshProducer(shard, producerId, epoch));
+        sendRefresh(shard);
       }
     }
+  }
+
+  private void sendRefresh(int shard) {
+    view.sendToLeader(
+        GroupIds.getShardGroupId(shard),
+        new CoordinatorMessage.RefreshProducer(shard, producerId, epoch, clientId));
   }
 
   /** A quorum after an interruption shows that the shard has applied any loss that caused it. */

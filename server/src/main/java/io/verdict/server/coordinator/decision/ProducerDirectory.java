@@ -1,10 +1,12 @@
 package io.verdict.server.coordinator.decision;
 
+import com.google.common.base.Ascii;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.CoordinatorMessage.DescribeProducers;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerDescription;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerDescriptions;
+import io.verdict.protocol.message.CoordinatorMessage.RefreshProducer;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionOwner;
 import io.verdict.protocol.message.HealthMessage.FindTransactionalId;
 import io.verdict.protocol.message.HealthMessage.TransactionalIdResult;
@@ -31,6 +33,7 @@ public final class ProducerDirectory {
   /** Keeps a response below the message size limit. */
   private static final int MAX_LISTED_PRODUCERS = 40_000;
 
+  private static final int MAX_CLIENT_ID_LENGTH = 128;
   private static final int MAX_PENDING_REQUESTS = 1_000;
 
   private final ShardState state;
@@ -140,9 +143,26 @@ public final class ProducerDirectory {
         schema -> Optional.ofNullable(schema.getTransactionalId(message.producerId())),
         id -> {
           pendingCount--;
+          ProducerEpoch epoch = state.getOpenEpoch(message.producerId());
           connection.send(
-              new TransactionalIdResult(message.requestId(), ErrorCode.NONE, id.orElse(null)));
+              new TransactionalIdResult(
+                  message.requestId(),
+                  ErrorCode.NONE,
+                  id.orElse(null),
+                  epoch == null ? null : epoch.getClientId()));
         });
+  }
+
+  /** Keeps the message's {@code client.id}, if the sender owns the epoch. */
+  public void recordClientId(Connection connection, RefreshProducer message) {
+    ProducerEpoch epoch = state.getOpenEpoch(message.producerId(), message.epoch());
+    String clientId = message.clientId();
+    if (clientId != null
+        && epoch != null
+        && state.isHomeShard(message.producerId())
+        && epoch.getPrincipal().equals(connection.getPeer().principal())) {
+      epoch.setClientId(Ascii.truncate(clientId, MAX_CLIENT_ID_LENGTH, "..."));
+    }
   }
 
   /** Reports who opened a transaction's epoch; its absence counts only if {@code confirmed}. */

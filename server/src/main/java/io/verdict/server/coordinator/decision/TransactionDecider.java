@@ -218,6 +218,8 @@ public final class TransactionDecider {
       appendAbort(pending, AbortReason.WRITE_FAILED, null);
     } else if (keyRecord instanceof KeyRecord.Commit committed) {
       appendAbort(pending, AbortReason.DUPLICATE_KEY, committed.winner());
+    } else if (keys.needsRecentLogTime(keyRecord, request.keyAge())) {
+      appendAbort(pending, AbortReason.TIMED_OUT, null);
     } else if (keyRecord != null) {
       appendAbort(pending, AbortReason.KEY_CLOSED, null);
     } else if (!request.omitsDeletedPartitions() && hasDeletedParticipant(pending)) {

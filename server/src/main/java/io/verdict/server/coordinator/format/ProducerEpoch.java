@@ -32,6 +32,9 @@ public final class ProducerEpoch {
   private @Nullable OutcomePage currentPage;
   private @Nullable LogIndexBlock currentBlock;
 
+  /** What the producer last reported to this replica. It is neither replicated nor stored. */
+  private @Nullable String clientId;
+
   /** The index of the entry that closed this epoch, or 0. */
   private long closeLogIndex;
 
@@ -70,6 +73,14 @@ public final class ProducerEpoch {
       partialBlocks.put(block.blockNumber(), new LogIndexBlock(block));
     }
     closeLogIndex = image.closeLogIndex();
+  }
+
+  public @Nullable String getClientId() {
+    return clientId;
+  }
+
+  public void setClientId(String clientId) {
+    this.clientId = clientId;
   }
 
   public long getProducerId() {

@@ -151,6 +151,15 @@ public sealed interface StateRecord {
   @Tag(45)
   record Seal() implements StateRecord {}
 
+  /**
+   * Declares that a key from before a time may have committed in another system. It needs cluster
+   * version 4.
+   *
+   * @param ageMillis how long that time precedes this entry
+   */
+  @Tag(46)
+  record DeclareKeyCutover(long ageMillis) implements StateRecord {}
+
   /** Admits unstored keys without a creation time again, after every earlier loss. */
   @Tag(41)
   record AcknowledgeLoss() implements StateRecord {}

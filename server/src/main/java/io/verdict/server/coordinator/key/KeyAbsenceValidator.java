@@ -6,13 +6,15 @@ import io.verdict.protocol.transaction.KeyAge;
 import io.verdict.server.coordinator.CoordinatorConfig;
 import io.verdict.server.coordinator.format.KeyRecord;
 import io.verdict.server.coordinator.state.DataLossHistory;
+import io.verdict.server.coordinator.state.KeyCutovers.Cutover;
 import io.verdict.server.coordinator.state.ShardState;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Judges whether a key that is unused or closed is known never to have committed. It is not known
- * if a commit may have expired, or may have been lost.
+ * if a commit may have expired, may have been lost, or may be in the system that this cluster
+ * replaced.
  */
 record KeyAbsenceValidator(ShardState state, CoordinatorConfig config) {
   /**
@@ -30,14 +32,35 @@ record KeyAbsenceValidator(ShardState state, CoordinatorConfig config) {
   /**
    * Returns the age up to which no key has expired, which an earlier, shorter retention may limit.
    */
-  long getHorizonAgeMillis() {
+  private long getHorizonAgeMillis() {
     long retentionMillis = config.keyRetention().toMillis();
     return Math.min(retentionMillis, getSafeAgeMillis(state.getKeyHorizonMillis()));
   }
 
-  /** Returns the age up to which no key has expired or was lost. */
+  /** Returns the age up to which no key has expired or precedes the cutover. */
+  long getCoveredAgeMillis() {
+    Cutover cutover = state.getKeyCutovers().getLastCutover();
+    return Math.min(
+        getHorizonAgeMillis(), cutover == null ? Long.MAX_VALUE : state.getAgeMillis(cutover));
+  }
+
+  /**
+   * Returns whether a key without a stored commit may have been created before the cutover. A key
+   * that was closed before a declaration keeps its answer.
+   *
+   * @param logTimeMillis a log time at which the key was at most {@code ageMillis} old
+   */
+  boolean mayPrecedeCutover(@Nullable KeyRecord record, long logTimeMillis, long ageMillis) {
+    Cutover cutover = state.getKeyCutovers().findLastCutoverBefore(getLogIndexOrEnd(record));
+    return cutover != null
+        && !(record instanceof KeyRecord.Commit)
+        && LongMath.saturatedAdd(ageMillis, state.getAgeMillis(logTimeMillis))
+            > state.getAgeMillis(cutover);
+  }
+
+  /** Returns the age up to which no key has expired, was lost or precedes the cutover. */
   long getCompleteAgeMillis() {
-    return Math.min(getHorizonAgeMillis(), getLossAgeMillis(state.getLossHistory().getLastLoss()));
+    return Math.min(getCoveredAgeMillis(), getLossAgeMillis(state.getLossHistory().getLastLoss()));
   }
 
   /** Returns the log time from which a key's creation certainly follows the key horizon. */
@@ -133,10 +156,11 @@ record KeyAbsenceValidator(ShardState state, CoordinatorConfig config) {
 
   /** Returns the last loss during which the key was not closed yet. */
   private DataLossHistory.@Nullable Loss findPrecedingLoss(@Nullable KeyRecord record) {
-    return state
-        .getLossHistory()
-        .findLastLossBefore(
-            record != null && record.logIndex() > 0 ? record.logIndex() : Long.MAX_VALUE);
+    return state.getLossHistory().findLastLossBefore(getLogIndexOrEnd(record));
+  }
+
+  private static long getLogIndexOrEnd(@Nullable KeyRecord record) {
+    return record != null && record.logIndex() > 0 ? record.logIndex() : Long.MAX_VALUE;
   }
 
   private long getLossAgeMillis(DataLossHistory.@Nullable Loss loss) {

@@ -1,5 +1,6 @@
 package io.verdict.server.coordinator.key;
 
+import com.google.common.math.LongMath;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.log.GroupIds;
@@ -98,9 +99,21 @@ public final class KeyManager {
     if (isWithheld(record, age != null)) {
       return ErrorCode.OUTCOME_LOST;
     }
-    return age == null
-        ? ErrorCode.NONE
-        : horizon.getAgeError(record, horizon.getCurrentAgeMillis(age));
+    if (age == null) {
+      return ErrorCode.NONE;
+    }
+    ErrorCode error = horizon.getAgeError(record, horizon.getCurrentAgeMillis(age));
+    return error == ErrorCode.NONE && precedesCutover(record, age.ageMillis())
+        ? ErrorCode.EXPIRED
+        : error;
+  }
+
+  /**
+   * Returns whether the key precedes the cutover if its request was delayed since the producer's
+   * log time. That time can be a minute old, so the attempt aborts, which renews it for the retry.
+   */
+  public boolean needsRecentLogTime(@Nullable KeyRecord record, @Nullable KeyAge age) {
+    return age != null && horizon.mayPrecedeCutover(record, age.logTimeMillis(), age.ageMillis());
   }
 
   public void handleRequest(Connection connection, KeyRequest request) {
@@ -123,7 +136,7 @@ public final class KeyManager {
                 new KeyCoverageReport(
                     request.requestId(),
                     ErrorCode.NONE,
-                    horizon.getHorizonAgeMillis(),
+                    horizon.getCoveredAgeMillis(),
                     state.getLossHistory().getLostIntervals())));
   }
 
@@ -168,9 +181,34 @@ public final class KeyManager {
             && state.getWithheldOutcomes().containsKey(record, request.hasCreationTime())) {
       return ErrorCode.OUTCOME_LOST;
     }
-    return request.handleLogTimeMillis() == ResolveKey.NO_HANDLE
-        ? horizon.getAgeError(record, request.ageMillis())
-        : horizon.getHandleError(record, request.handleLogTimeMillis(), request.hasCreationTime());
+    ErrorCode error =
+        request.handleLogTimeMillis() == ResolveKey.NO_HANDLE
+            ? horizon.getAgeError(record, request.ageMillis())
+            : horizon.getHandleError(
+                record, request.handleLogTimeMillis(), request.hasCreationTime());
+    return error == ErrorCode.NONE
+            && request.hasCreationTime()
+            && mayPrecedeCutover(request, record)
+        ? ErrorCode.EXPIRED
+        : error;
+  }
+
+  /** The margin also ends the retries of a commit whose key is close to the cutover. */
+  private boolean precedesCutover(@Nullable KeyRecord record, long ageMillis) {
+    return horizon.mayPrecedeCutover(
+        record,
+        log.getLogTimeMillis(),
+        LongMath.saturatedAdd(ageMillis, KeyAge.MAX_QUERY_DELAY_MILLIS));
+  }
+
+  private boolean mayPrecedeCutover(KeyRequest request, @Nullable KeyRecord record) {
+    long handleTimeMillis = request.handleLogTimeMillis();
+    if (handleTimeMillis == ResolveKey.NO_HANDLE) {
+      return precedesCutover(record, request.ageMillis());
+    }
+    // Every key from before the shard's founding has a handle with the log time 0.
+    return horizon.mayPrecedeCutover(
+        record, handleTimeMillis, handleTimeMillis == 0 ? Long.MAX_VALUE : 0);
   }
 
   /**

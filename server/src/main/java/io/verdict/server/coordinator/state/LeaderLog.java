@@ -312,7 +312,8 @@ public final class LeaderLog {
     appendedBatches.add(batch);
   }
 
-  private long getLogTimeMillis() {
+  /** Returns the log time that an entry would have now. */
+  public long getLogTimeMillis() {
     return startLogTimeMillis + NANOSECONDS.toMillis(loop.getMonotonicNanos() - startNanos);
   }
 }

@@ -2,6 +2,7 @@ package io.verdict.server.coordinator.state;
 
 import static io.verdict.protocol.InvariantViolation.check;
 
+import com.google.common.math.LongMath;
 import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.message.CoordinatorMessage.EpochChange;
 import io.verdict.protocol.transaction.Decision;
@@ -48,6 +49,7 @@ public final class ShardState {
   private final EpochOutbox outbox;
   private final DataLossHistory lossHistory;
   private final WithheldOutcomes withheldOutcomes;
+  private final KeyCutovers keyCutovers;
   private final SettledOutcomes settledOutcomes;
   private final TransactionRegistry registry;
   private final DeletionMarks deletionMarks;
@@ -96,7 +98,8 @@ public final class ShardState {
       ImageV3 base,
       List<StateRecord.SettleTransactions> settlements,
       long generationId,
-      boolean isSealed) {}
+      boolean isSealed,
+      List<KeyCutovers.Cutover> keyCutovers) {}
 
   /** Restores {@code snapshot}, which is empty for the initial state. */
   public ShardState(int shard, int shardCount, ShardStore store, byte[] snapshot) {
@@ -106,6 +109,7 @@ public final class ShardState {
     ImageV4 imageV4 =
         snapshot.length == 0 ? upgradeImage(createInitialImage()) : decodeSnapshot(snapshot);
     settledOutcomes = new SettledOutcomes(imageV4.settlements());
+    keyCutovers = new KeyCutovers(imageV4.keyCutovers());
     generationId = imageV4.generationId();
     isSealed = imageV4.isSealed();
     ImageV3 imageV3 = imageV4.base();
@@ -154,7 +158,7 @@ public final class ShardState {
       return upgradeImage(CODEC_V2.decode(snapshot));
     }
     return CODEC_V3.canDecode(snapshot)
-        ? new ImageV4(CODEC_V3.decode(snapshot), List.of(), 0, false)
+        ? new ImageV4(CODEC_V3.decode(snapshot), List.of(), 0, false, List.of())
         : CODEC_V4.decode(snapshot);
   }
 
@@ -164,7 +168,8 @@ public final class ShardState {
             image, TransactionRegistry.Image.EMPTY, WithheldOutcomes.Image.EMPTY, new int[0]),
         List.of(),
         0,
-        false);
+        false,
+        List.of());
   }
 
   public byte[] createSnapshot() {
@@ -184,11 +189,12 @@ public final class ShardState {
             outbox.createImage(),
             epochs);
     ImageV2 imageV2 = new ImageV2(image, lossHistory.createImage());
+    List<KeyCutovers.Cutover> cutovers = keyCutovers.createImage();
+    boolean needsVersion4 = generationId != 0 || isSealed || !cutovers.isEmpty();
     if (!registry.isEmpty()
         || !withheldOutcomes.isEmpty()
         || !deletionMarks.isEmpty()
-        || generationId != 0
-        || isSealed) {
+        || needsVersion4) {
       ImageV3 imageV3 =
           new ImageV3(
               imageV2,
@@ -196,9 +202,9 @@ public final class ShardState {
               withheldOutcomes.createImage(),
               deletionMarks.createImage());
       List<StateRecord.SettleTransactions> settlements = settledOutcomes.listRecords();
-      return settlements.isEmpty() && generationId == 0 && !isSealed
+      return settlements.isEmpty() && !needsVersion4
           ? CODEC_V3.encode(imageV3)
-          : CODEC_V4.encode(new ImageV4(imageV3, settlements, generationId, isSealed));
+          : CODEC_V4.encode(new ImageV4(imageV3, settlements, generationId, isSealed, cutovers));
     }
     return lossHistory.isEmpty() ? CODEC.encode(image) : CODEC_V2.encode(imageV2);
   }
@@ -284,6 +290,9 @@ public final class ShardState {
       closeAllEpochs();
     } else if (record instanceof StateRecord.Seal) {
       isSealed = true;
+    } else if (record instanceof StateRecord.DeclareKeyCutover cutover) {
+      keyCutovers.addCutover(
+          new KeyCutovers.Cutover(index, getRunningTimeMillis() - cutover.ageMillis()));
     } else if (record instanceof StateRecord.AcknowledgeLoss) {
       withheldOutcomes.acknowledgeLoss();
     } else if (record instanceof StateRecord.SetWallClock clock) {
@@ -495,6 +504,15 @@ public final class ShardState {
   /** Returns the running time since {@code logTimeMillis}. */
   public long getAgeMillis(long logTimeMillis) {
     return getRunningTimeMillis() - lossHistory.toRunningTime(Math.max(0, logTimeMillis));
+  }
+
+  /** Returns the running time since {@code cutover}, which is at least 0. */
+  public long getAgeMillis(KeyCutovers.Cutover cutover) {
+    return LongMath.saturatedSubtract(getRunningTimeMillis(), cutover.runningTimeMillis());
+  }
+
+  public KeyCutovers getKeyCutovers() {
+    return keyCutovers;
   }
 
   private long getRunningTimeMillis() {
