@@ -6,6 +6,7 @@ import io.verdict.client.VerdictProducer;
 import io.verdict.client.consumer.AsyncRecordHandler;
 import io.verdict.client.consumer.AtMostOnceConsumer;
 import io.verdict.client.consumer.ReconciliationCause;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
+import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -48,9 +50,31 @@ public final class ChargeBenchmark implements AsyncRecordHandler<String, String>
   private final AtomicIntegerArray chargeCounts;
   private final CountDownLatch unchargedCount;
   private final AtomicInteger measuredChargeCount = new AtomicInteger();
-  private final Histogram commitLatencies = new ConcurrentHistogram(2);
-  private final Histogram chargeLatencies = new ConcurrentHistogram(2);
+  private final Histogram commitLatencies = new ConcurrentHistogram(3);
+  private final Histogram fetchLatencies = new ConcurrentHistogram(3);
+  private final Histogram queueLatencies = new ConcurrentHistogram(3);
+  private final Histogram callLatencies = new ConcurrentHistogram(3);
+  private final Histogram chargeLatencies = new ConcurrentHistogram(3);
   private final long startNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(8);
+
+  /** Records when the consumer's poll reaches each order. */
+  public static final class FetchTimingDeserializer extends StringDeserializer {
+    static final String BENCHMARK_PROPERTY = "benchmark";
+
+    private ChargeBenchmark benchmark;
+
+    @Override
+    public void configure(Map<String, ?> properties, boolean isKey) {
+      benchmark = (ChargeBenchmark) properties.get(BENCHMARK_PROPERTY);
+    }
+
+    @Override
+    public String deserialize(String topic, Headers headers, ByteBuffer data) {
+      String key = super.deserialize(topic, headers, data);
+      benchmark.recordLatency(benchmark.fetchLatencies, Integer.parseInt(key));
+      return key;
+    }
+  }
 
   private ChargeBenchmark(String servers, int rate, int seconds) {
     this.servers = servers;
@@ -70,6 +94,7 @@ public final class ChargeBenchmark implements AsyncRecordHandler<String, String>
 
   @Override
   public String getIdempotencyKey(ConsumerRecord<String, String> order) {
+    recordLatency(queueLatencies, Integer.parseInt(order.key()));
     return "charge:" + order.key();
   }
 
@@ -77,6 +102,7 @@ public final class ChargeBenchmark implements AsyncRecordHandler<String, String>
   public CompletableFuture<Void> processRecord(ConsumerRecord<String, String> order) {
     int orderId = Integer.parseInt(order.key());
     chargeCounts.incrementAndGet(orderId);
+    recordLatency(callLatencies, orderId);
     long latencyMillis = ThreadLocalRandom.current().nextInt(1_000) == 0 ? 3_000 : 200;
     return new CompletableFuture<Boolean>()
         .completeOnTimeout(true, latencyMillis, TimeUnit.MILLISECONDS)
@@ -107,9 +133,13 @@ public final class ChargeBenchmark implements AsyncRecordHandler<String, String>
             .filter(orderId -> chargeCounts.get(orderId) != 1)
             .count();
     System.out.printf(
-        "%.0f charges/s; until commit %s; until charge %s; %d of %d not charged exactly once%n",
+        "%.0f charges/s; p50 / p99 ms until commit %s, fetch %s, queue %s, call %s, charge %s;"
+            + " %d of %d not charged exactly once%n",
         (double) measuredChargeCount.get() / seconds,
         formatLatencies(commitLatencies),
+        formatLatencies(fetchLatencies),
+        formatLatencies(queueLatencies),
+        formatLatencies(callLatencies),
         formatLatencies(chargeLatencies),
         errorCount,
         chargeCounts.length());
@@ -128,7 +158,9 @@ public final class ChargeBenchmark implements AsyncRecordHandler<String, String>
             "enable.auto.commit",
             false,
             "key.deserializer",
-            StringDeserializer.class,
+            FetchTimingDeserializer.class,
+            FetchTimingDeserializer.BENCHMARK_PROPERTY,
+            this,
             "value.deserializer",
             StringDeserializer.class);
     if (isClaiming) {
@@ -197,7 +229,7 @@ public final class ChargeBenchmark implements AsyncRecordHandler<String, String>
   }
 
   private static String formatLatencies(Histogram latencies) {
-    return "p50 %.0f ms, p99 %.0f ms"
+    return "%.1f / %.1f"
         .formatted(
             latencies.getValueAtPercentile(50) / 1e6, latencies.getValueAtPercentile(99) / 1e6);
   }

@@ -1,5 +1,6 @@
 package benchmarks.libraries;
 
+import org.apache.kafka.common.TopicPartition;
 import io.verdict.client.Committed;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictProducer;
@@ -28,7 +29,7 @@ import org.postgresql.xa.PGXADataSource;
 
 /**
  * Commits a PostgreSQL row and three records in a closed loop, with verdict-jdbc or with an outbox
- * table that a relay polls every millisecond. It needs a new cluster with the topics orders, stock
+ * table that a relay polls every millisecond. It needs a cluster with the topics orders, stock
  * and audit, and fails unless each row has one record in orders.
  */
 public final class JdbcBenchmark {
@@ -42,6 +43,7 @@ public final class JdbcBenchmark {
   private final Histogram commitLatencies = new ConcurrentHistogram(2);
   private final Histogram deliveryLatencies = new ConcurrentHistogram(2);
   private final AtomicLong deliveredCount = new AtomicLong();
+  private final AtomicLong measuredDeliveryCount = new AtomicLong();
 
   private JdbcBenchmark(String servers, String url, int seconds) {
     this.url = url;
@@ -70,7 +72,8 @@ public final class JdbcBenchmark {
     var committer =
         JdbcCommitter.open(
             producer, VerdictAdmin.open(properties), dataSource, threadCount, alert -> {});
-    startThread(this::consumeOrders);
+    KafkaConsumer<String, String> consumer = openConsumer();
+    startThread(() -> consumeOrders(consumer));
     if (usesOutbox) {
       startThread(this::relayOutbox);
     }
@@ -81,12 +84,16 @@ public final class JdbcBenchmark {
     for (Thread thread : threads) {
       thread.join();
     }
-    Thread.sleep(5_000);
     ResultSet rows = connection.createStatement().executeQuery("SELECT count(*) FROM orders");
     rows.next();
+    long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(2);
+    do {
+      Thread.sleep(1_000);
+    } while (deliveredCount.get() < rows.getLong(1) && System.nanoTime() < deadlineNanos);
     System.out.printf(
-        "%d checkouts/s; until commit %s; until delivery %s; %d rows, %d records%n",
+        "%d checkouts/s, %d deliveries/s; until commit %s; until delivery %s; %d rows, %d records%n",
         commitLatencies.getTotalCount() / seconds,
+        measuredDeliveryCount.get() / seconds,
         formatLatencies(commitLatencies),
         formatLatencies(deliveryLatencies),
         rows.getLong(1),
@@ -138,19 +145,26 @@ public final class JdbcBenchmark {
     }
   }
 
-  private Void consumeOrders() {
-    Map<String, Object> consumerProperties =
-        Map.of(
-            "bootstrap.servers", properties.get("bootstrap.servers"),
-            "group.id", "benchmark",
-            "auto.offset.reset", "earliest");
+  /** Returns a consumer at the end of the topic orders. */
+  private KafkaConsumer<String, String> openConsumer() {
     var consumer =
-        new KafkaConsumer<>(consumerProperties, new StringDeserializer(), new StringDeserializer());
-    consumer.subscribe(List.of("orders"));
+        new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer());
+    consumer.assign(
+        consumer.partitionsFor("orders").stream()
+            .map(partition -> new TopicPartition("orders", partition.partition()))
+            .toList());
+    consumer.endOffsets(consumer.assignment()).forEach(consumer::seek);
+    return consumer;
+  }
+
+  private Void consumeOrders(KafkaConsumer<String, String> consumer) {
     while (true) {
       for (var record : consumer.poll(Duration.ofSeconds(1))) {
         recordLatency(deliveryLatencies, record.key());
         deliveredCount.incrementAndGet();
+        if (System.nanoTime() >= startNanos && System.nanoTime() < endNanos) {
+          measuredDeliveryCount.incrementAndGet();
+        }
       }
     }
   }
