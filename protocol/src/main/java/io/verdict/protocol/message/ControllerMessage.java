@@ -127,6 +127,22 @@ public sealed interface ControllerMessage extends Message {
       List<ReplicaId> voters,
       List<Integer> caughtUpNodeIds) {}
 
+  /**
+   * Tells a broker of its appointments in a metadata entry that is not committed yet, and may never
+   * be. Wire version 4.
+   */
+  @Tag(32)
+  record ProposedAppointments(int[] groupIds, int[] leaderEpochs)
+      implements ControllerMessage, NodeOnly {
+    public ProposedAppointments {
+      if (groupIds.length != leaderEpochs.length) {
+        throw new IllegalArgumentException(
+            "Invalid appointments: %d groupIds, %d leaderEpochs"
+                .formatted(groupIds.length, leaderEpochs.length));
+      }
+    }
+  }
+
   /** Tells a controller the recent traffic of the partitions that the sender leads. */
   @Tag(31)
   record PartitionLoads(Map<Integer, Long> entriesPerSecondByGroupId)

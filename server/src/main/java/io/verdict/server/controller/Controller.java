@@ -243,6 +243,7 @@ public final class Controller {
               ownReplica,
               state,
               liveness,
+              publisher,
               traffic,
               new ClusterSettingsPlanner(
                   context.cluster(), state.getImage(), config.maxClusterVersion()),

@@ -68,6 +68,7 @@ final class MetadataLeader {
   private final Replica replica;
   private final MetadataState state;
   private final BrokerLiveness liveness;
+  private final MetadataPublisher publisher;
   private final PartitionStates partitionStates;
   private final LeaderSelector leaderSelector;
   private final ReassignmentPlanner reassignmentPlanner;
@@ -100,6 +101,7 @@ final class MetadataLeader {
       Replica replica,
       MetadataState state,
       BrokerLiveness liveness,
+      MetadataPublisher publisher,
       PartitionTraffic traffic,
       ClusterSettingsPlanner settingsPlanner,
       @Nullable MetadataRestore restore,
@@ -113,6 +115,7 @@ final class MetadataLeader {
     this.replica = replica;
     this.state = state;
     this.liveness = liveness;
+    this.publisher = publisher;
     MetadataImage image = state.getImage();
     partitionStates = new PartitionStates(loop, image);
     leaderSelector =
@@ -285,6 +288,11 @@ final class MetadataLeader {
       leaderScanDue = false;
       balanceScanDue = false;
       appendChanges(changes);
+      for (Change change : changes) {
+        if (change instanceof MetadataDelta.SetLeader proposal) {
+          publisher.sendProposal(proposal);
+        }
+      }
     }
     if (reassignmentScanDue && canAppend()) {
       reassignmentScanDue = false;

@@ -1,5 +1,7 @@
 package io.verdict.server.controller;
 
+import io.verdict.protocol.message.ControllerMessage.ProposedAppointments;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.cluster.CreditTable;
 import io.verdict.protocol.message.ControllerMessage.Announcement;
 import io.verdict.protocol.message.ControllerMessage.Leadership;
@@ -88,6 +90,19 @@ final class MetadataPublisher {
     if (!publishScheduled) {
       publishScheduled = true;
       loop.runBeforeFlush(this::publishDue);
+    }
+  }
+
+  /** Lets the appointee of an uncommitted entry fence its partitions while the entry commits. */
+  void sendProposal(MetadataDelta.SetLeader proposal) {
+    for (Connection connection : subscribers.keySet()) {
+      NodeIdentity node = connection.getPeer().node();
+      if (node != null
+          && node.nodeId() == proposal.leaderId()
+          && node.incarnationId() == proposal.incarnationId()
+          && connection.supportsVersion(Versions.V4)) {
+        connection.send(new ProposedAppointments(proposal.groupIds(), proposal.leaderEpochs()));
+      }
     }
   }
 

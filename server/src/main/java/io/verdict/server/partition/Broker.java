@@ -1,5 +1,6 @@
 package io.verdict.server.partition;
 
+import io.verdict.protocol.message.ControllerMessage.ProposedAppointments;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
@@ -151,6 +152,8 @@ public final class Broker {
     dispatcher.register(
         FindRecords.class, new TransactionScanner(loopContext, this::getPartition)::findRecords);
     dispatcher.register(ReadMarkers.class, new MarkerReader(this::getPartition)::readMarkers);
+    dispatcher.register(
+        ProposedAppointments.class, (connection, proposal) -> prepareTakeovers(proposal));
     dispatcher.register(PushOutcome.class, (connection, push) -> handlePush(push));
     dispatcher.register(
         ProducerStatus.class, (connection, status) -> producers.handleStatus(status));
@@ -211,6 +214,25 @@ public final class Broker {
       partition.recordOutcome(push.transactionId(), push.committed());
     } else {
       deletionAborts.recordOutcome(push.transactionId());
+    }
+  }
+
+  /**
+   * A fence stops the current leader even if the proposal is never committed. So only a leader that
+   * this loop does not hear either is fenced early.
+   */
+  private void prepareTakeovers(ProposedAppointments proposal) {
+    ClusterMetadata metadata = loopContext.cluster().getMetadata();
+    for (int index = 0; isMetadataCurrent && index < proposal.groupIds().length; index++) {
+      Partition partition = partitions.get(proposal.groupIds()[index]);
+      PartitionMetadata placement = metadata.getPartition(proposal.groupIds()[index]);
+      if (partition != null
+          && placement != null
+          && !placement.isReassigning()
+          && placement.leaderEpoch() + 1 == proposal.leaderEpochs()[index]
+          && partition.getReplica().isPeerUnheard(placement.leaderId())) {
+        partition.getReplica().prepareAppointment(proposal.leaderEpochs()[index]);
+      }
     }
   }
 
@@ -359,7 +381,7 @@ public final class Broker {
     if (placement.leaderId() == identity.nodeId()
         && placement.leaderIncarnationId() == identity.incarnationId()) {
       replica.acceptAppointment(placement.leaderEpoch());
-      if (placement.leaderEpoch() > partition.getLeaderEpoch()) {
+      if (placement.leaderEpoch() > partition.getLeaderEpoch() || replica.isAwaitingAppointment()) {
         takeovers.startTakeover(groupId, context.getTiming().getTakeoverTimeoutNanos());
       }
     } else {

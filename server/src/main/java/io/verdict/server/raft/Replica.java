@@ -34,6 +34,9 @@ public interface Replica {
   /** Returns whether so many of the other replicas are silent that the rest are no majority. */
   boolean isCutOff();
 
+  /** Returns whether the peer {@code nodeId} is unconnected, or is silent or about to count so. */
+  boolean isPeerUnheard(int nodeId);
+
   /** Returns NONE, or why a new request must be refused: NOT_LEADER, NO_QUORUM and so on. */
   ErrorCode getAppendError();
 
@@ -68,6 +71,15 @@ public interface Replica {
    * again.
    */
   void confirmLeadership(Consumer<Boolean> callback);
+
+  /**
+   * Fences the other replicas at {@code term} and adopts their best log, but leads only after
+   * {@link #acceptAppointment} of that term. It has no effect unless {@code term} is new.
+   */
+  void prepareAppointment(long term);
+
+  /** Returns whether a takeover of the current term still waits for {@link #acceptAppointment}. */
+  boolean isAwaitingAppointment();
 
   /** Makes this replica the appointee of {@code term}. Calling it again has no effect. */
   void acceptAppointment(long term);

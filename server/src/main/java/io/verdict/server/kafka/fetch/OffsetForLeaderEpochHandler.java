@@ -71,7 +71,10 @@ final class OffsetForLeaderEpochHandler implements ApiHandler<OffsetForLeaderEpo
     }
   }
 
-  /** A successor may have committed more of this epoch, so a deposed leader's end is too low. */
+  /**
+   * A successor may have committed more of the current epoch, so a deposed leader's end is too low.
+   * The end of an earlier epoch is final, because the current one's first entry is committed.
+   */
   private static void findConfirmedEpochEnd(
       @Nullable Partition partition,
       OffsetForLeaderPartition query,
@@ -79,6 +82,10 @@ final class OffsetForLeaderEpochHandler implements ApiHandler<OffsetForLeaderEpo
     Errors error = Leadership.checkLeader(partition, query.currentLeaderEpoch());
     if (partition == null || error != Errors.NONE) {
       callback.accept(createResult(query, error));
+      return;
+    }
+    if (query.leaderEpoch() > 0 && query.leaderEpoch() < partition.getLeaderEpoch()) {
+      callback.accept(findEpochEnd(partition, query));
       return;
     }
     partition

@@ -185,7 +185,7 @@ public final class RaftReplica implements ReplicaContext {
   }
 
   private Follower followLeader(Connection connection, int leaderId) {
-    if (role instanceof Role.Leaderless) {
+    if (role instanceof Role.Leaderless || isAwaitingAppointment()) {
       Follower follower = new Follower(host, this, leaderId, connection);
       role = follower;
       host.getBatchReceiver().addFollower(groupId, follower);
@@ -349,14 +349,34 @@ public final class RaftReplica implements ReplicaContext {
         selection instanceof LeaderSelection.Appointment,
         "Appointment in elected groupId=%d",
         groupId);
-    runDeferred(() -> startTakeover(term));
+    runDeferred(
+        () -> {
+          // The synced vote keeps a restarted leader from using its term for different entries.
+          if (term > getTerm() || (term == getTerm() && !hasVoted())) {
+            startTakeover(term);
+          }
+          if (term == getTerm() && role instanceof Takeover takeover) {
+            takeover.confirmAppointment();
+          }
+        });
+  }
+
+  @Override
+  public void prepareAppointment(long term) {
+    runDeferred(
+        () -> {
+          if (term > getTerm()) {
+            startTakeover(term);
+          }
+        });
+  }
+
+  @Override
+  public boolean isAwaitingAppointment() {
+    return role instanceof Takeover takeover && !takeover.isAppointed();
   }
 
   private void startTakeover(long term) {
-    // The synced vote keeps a restarted leader from using its term for different entries.
-    if (term < getTerm() || (term == getTerm() && hasVoted())) {
-      return;
-    }
     startTerm(term, host.getNodeId());
     if (closed) {
       return;
@@ -380,6 +400,8 @@ public final class RaftReplica implements ReplicaContext {
         () -> {
           if (term > getTerm()) {
             startTerm(term, NO_NODE);
+          } else if (term == getTerm() && isAwaitingAppointment()) {
+            endRole();
           }
         });
   }
@@ -435,6 +457,16 @@ public final class RaftReplica implements ReplicaContext {
     return role instanceof Leader leader
         ? !leader.isInContactWithMajority()
         : !host.getPeerMonitor().reachesMajority(getPeerIds());
+  }
+
+  @Override
+  public boolean isPeerUnheard(int nodeId) {
+    // Another loop's round may have reported the silence up to one interval earlier.
+    long minSilenceNanos =
+        host.getTiming().getSuspicionNanos() - host.getTiming().getProbeIntervalNanos();
+    return nodeId != host.getNodeId()
+        && (host.getOpenConnection(nodeId, groupId) == null
+            || host.getPeerMonitor().getSilenceNanos(nodeId) >= minSilenceNanos);
   }
 
   @Override

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It ends under the condition that wins a Raft election. A majority of the latest membership in
  * the appointee's log has synced the term, and none of that majority has a more up-to-date log. The
  * condition is evaluated again after each adoption, which may have changed the membership.
+ *
+ * <p>It may start before the appointment is committed. A fence carries no vote, so only the
+ * committed appointment makes the term's leader unique, and the takeover also waits for that.
  */
 final class Takeover implements Role {
 
@@ -25,6 +28,7 @@ final class Takeover implements Role {
   private final ReplicaLog log;
   private final Map<Integer, PeerState> peers = new TreeMap<>();
   private boolean termSynced;
+  private boolean isAppointed;
   private @Nullable PeerState fetchSource;
   private long fetchDeadlineNanos;
 
@@ -66,6 +70,15 @@ final class Takeover implements Role {
     advanceTakeover();
   }
 
+  boolean isAppointed() {
+    return isAppointed;
+  }
+
+  void confirmAppointment() {
+    isAppointed = true;
+    advanceTakeover();
+  }
+
   void poll(long nowNanos) {
     if (fetchSource != null && nowNanos >= fetchDeadlineNanos) {
       // The source may have failed. It is fenced again, and meanwhile another one can be chosen.
@@ -76,7 +89,7 @@ final class Takeover implements Role {
   }
 
   void advanceTakeover() {
-    if (termSynced && log.getMembership().hasMajority(this::isFencedAndCovered)) {
+    if (isAppointed && termSynced && log.getMembership().hasMajority(this::isFencedAndCovered)) {
       replica.becomeLeader();
       return;
     }
