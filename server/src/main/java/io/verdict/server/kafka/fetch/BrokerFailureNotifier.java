@@ -3,7 +3,6 @@ package io.verdict.server.kafka.fetch;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
-import io.verdict.server.kafka.common.FailoverQueue;
 import io.verdict.server.runtime.LoopContext;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,15 +20,13 @@ final class BrokerFailureNotifier implements ClusterView.Listener {
   private static final long NOTIFICATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final LoopContext context;
-  private final FailoverQueue failovers;
   private final Set<FetchSession> sessions = new LinkedHashSet<>();
 
   private boolean isNotificationPending;
   private Set<Integer> liveBrokerIds = Set.of();
   private Set<Integer> servingBrokerIds = Set.of();
 
-  BrokerFailureNotifier(LoopContext context, FailoverQueue failovers) {
-    this.failovers = failovers;
+  BrokerFailureNotifier(LoopContext context) {
     this.context = context;
     context.cluster().addListener(this);
   }
@@ -59,10 +56,7 @@ final class BrokerFailureNotifier implements ClusterView.Listener {
             || (changedGroupIds.length > 0 && !servingBrokerIds.containsAll(previousServingIds));
     if (hasFailure && !isNotificationPending) {
       isNotificationPending = true;
-      context
-          .loop()
-          .schedule(
-              NOTIFICATION_DELAY_NANOS, () -> failovers.runAfterFailover(this::notifySessions));
+      context.loop().schedule(NOTIFICATION_DELAY_NANOS, this::notifySessions);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.verdict.server.kafka.fetch;
 
-import io.verdict.server.kafka.common.FailoverQueue;
 import io.verdict.server.kafka.connection.ApiHandler;
 import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaLoop;
@@ -26,11 +25,11 @@ final class FetchHandler implements ApiHandler<FetchRequestData> {
   private final ProxyForwarder proxy;
   private final BrokerFailureNotifier failureNotifier;
 
-  FetchHandler(KafkaLoop loop, FetchNode node, ProxyForwarder proxy, FailoverQueue failovers) {
+  FetchHandler(KafkaLoop loop, FetchNode node, ProxyForwarder proxy) {
     this.loop = loop;
     this.node = node;
     this.proxy = proxy;
-    this.failureNotifier = new BrokerFailureNotifier(loop.getContext(), failovers);
+    this.failureNotifier = new BrokerFailureNotifier(loop.getContext());
   }
 
   @Override
