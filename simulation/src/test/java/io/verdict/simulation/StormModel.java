@@ -118,6 +118,7 @@ final class StormModel {
   StormModel(long seed, Size size) {
     this.size = size;
     context = new RunContext(seed, null);
+    context.rackCount = 3;
     network = context.simulator.getNetwork();
     cluster =
         new SimulatedCluster(

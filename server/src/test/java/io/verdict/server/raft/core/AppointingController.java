@@ -54,11 +54,29 @@ final class AppointingController {
   }
 
   private void appointLeader(int nodeId) {
+    proposeAppointment(random.nextBoolean() ? nodeId : random.nextInt(cluster.nodes.size()));
     leaderId = nodeId;
     leaderDirectoryId = cluster.getNode(nodeId).disk.directoryId;
     epoch++;
     version++;
     healthyNanos = cluster.simulator.getNowNanos();
+  }
+
+  /** The proposal may name another node than the appointment, and arrive before or after it. */
+  private void proposeAppointment(int nodeId) {
+    RaftTestNode node = cluster.getNode(nodeId);
+    long proposedEpoch = epoch + 1;
+    if (node.isRunning()) {
+      node.getLoop()
+          .schedule(
+              MILLISECONDS.toNanos(random.nextInt(200)),
+              () -> {
+                Replica replica = node.getReplica(groupId);
+                if (replica != null) {
+                  replica.prepareAppointment(proposedEpoch);
+                }
+              });
+    }
   }
 
   void startReassignment() {

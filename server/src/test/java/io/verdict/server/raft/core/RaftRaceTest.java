@@ -287,6 +287,40 @@ class RaftRaceTest {
   }
 
   @Test
+  void preparedTakeoverNeedsOneRoundTripAfterItsAppointment() {
+    cluster.foundGroup(PARTITION, A, B, C);
+    Replica leader = cluster.appointLeader(PARTITION, A, 1);
+    cluster.runForMillis(500);
+    cluster.filter = (sourceId, targetId, message) -> sourceId == A && targetId == B;
+    cluster.commitCommands(leader, 1);
+    cluster.getNode(A).kill();
+    cluster.simulator.getNetwork().setDelay(Duration.ofMillis(50), Duration.ofMillis(51));
+    getReplica(B).prepareAppointment(2);
+    cluster.runForMillis(120);
+
+    getReplica(B).acceptAppointment(2);
+    cluster.runForMillis(120);
+
+    assertThat(getReplica(B).isLeader()).isTrue();
+    assertThat(cluster.getNode(B).getCommandCount(PARTITION)).isEqualTo(1);
+  }
+
+  @Test
+  void replicaWhoseProposalIsLostFollowsTheAppointeeOfThatTerm() {
+    cluster.foundGroup(PARTITION, A, B, C);
+    cluster.appointLeader(PARTITION, A, 1);
+    cluster.runForMillis(500);
+    cluster.getNode(A).kill();
+    getReplica(B).prepareAppointment(2);
+    cluster.runForMillis(1000);
+    assertThat(getReplica(B).getLeader()).isNull();
+
+    cluster.commitCommands(cluster.appointLeader(PARTITION, C, 2), 1);
+
+    assertThat(getReplica(B).getLeaderId()).isEqualTo(C);
+  }
+
+  @Test
   void fenceIsAnsweredOnlyAfterItsTermIsDurable() {
     cluster.foundGroup(PARTITION, A, B, C);
     cluster.appointLeader(PARTITION, A, 1);
