@@ -37,6 +37,9 @@ final class BrokerHealthHistory {
   /** When a fault last caused a demotion, and ended by itself within the broker timeout. */
   private long briefFaultNanos = NEVER;
 
+  /** When the broker was last demoted although it still served: as slow, or for packet loss. */
+  private long degradationNanos = NEVER;
+
   private int backoffLevel;
   private long backoffEndNanos = NEVER;
   private long silenceStartNanos = NEVER;
@@ -60,6 +63,10 @@ final class BrokerHealthHistory {
 
   boolean hadBriefFault(long nowNanos) {
     return nowNanos - briefFaultNanos < 2 * preferredLeaderDelayNanos;
+  }
+
+  boolean wasDemotedAsDegraded(long withinNanos, long nowNanos) {
+    return nowNanos - degradationNanos < withinNanos;
   }
 
   boolean hasRecentSymptom(long nowNanos) {
@@ -117,6 +124,9 @@ final class BrokerHealthHistory {
   void startDemotion(Symptom observed, long nowNanos) {
     symptom = observed;
     demoted = true;
+    if (observed.cause() == Cause.SLOW || observed.cause() == Cause.PACKET_LOSS) {
+      degradationNanos = nowNanos;
+    }
     isRepeatedImpairment = nowNanos - backoffEndNanos < 2 * preferredLeaderDelayNanos;
     backoffLevel = isRepeatedImpairment ? Math.min(backoffLevel + 1, MAX_BACKOFF_LEVEL) : 0;
   }

@@ -76,7 +76,8 @@ public final class Controller {
     timing = new ReplicationTiming(context.cluster().getTiming());
     liveness = new BrokerLiveness(loop, state.getImage(), config, timing, this::onLivenessChange);
     impairments =
-        new ImpairmentDetector(loop, state.getImage(), liveness, timing, this::onLivenessChange);
+        new ImpairmentDetector(
+            loop, state.getImage(), liveness, traffic, timing, this::onLivenessChange);
     publisher = new MetadataPublisher(loop, state.getImage(), leaderships, context.authorizer());
     resumeDelay = new ResumeDelay(loop, context.cluster().getTiming());
     deletionBarrier = new DeletionBarrier(context);

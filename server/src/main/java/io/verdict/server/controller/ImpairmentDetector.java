@@ -29,7 +29,11 @@ import org.jspecify.annotations.Nullable;
  * partition are demoted one at a time. See journal/decisions/load-is-not-failure.md.
  */
 final class ImpairmentDetector {
+  /** Below this many log entries per second and broker, no load can cause a symptom. */
+  private static final long IDLE_ENTRY_RATE = 100;
+
   private final EventLoop loop;
+  private final PartitionTraffic traffic;
   private final ClusterMetadata metadata;
   private final BrokerLiveness liveness;
   private final ProvenLoad provenLoad;
@@ -41,11 +45,13 @@ final class ImpairmentDetector {
       EventLoop loop,
       ClusterMetadata metadata,
       BrokerLiveness liveness,
+      PartitionTraffic traffic,
       ReplicationTiming timing,
       Runnable changeListener) {
     this.loop = loop;
     this.metadata = metadata;
     this.liveness = liveness;
+    this.traffic = traffic;
     provenLoad = new ProvenLoad(timing);
     this.timing = timing;
     this.changeListener = changeListener;
@@ -190,8 +196,31 @@ final class ImpairmentDetector {
         && peers.stream()
             .anyMatch(
                 peer ->
-                    !peer.service.isImpaired()
-                        && !provenLoad.isBusy(peer.identity.nodeId(), table));
+                    !peer.service.isImpaired() && !provenLoad.isBusy(peer.identity.nodeId(), table))
+        && !isDegradationShared(session, sessions, nowNanos);
+  }
+
+  /**
+   * Returns whether so many brokers of a loaded cluster were demoted as slow or for packet loss
+   * that the cause is shared, such as a saturated network. This never delays a silent broker's
+   * failover.
+   */
+  private boolean isDegradationShared(
+      BrokerSession suspect, List<BrokerSession> sessions, long nowNanos) {
+    int recentCount = 0;
+    int otherRackCount = 0;
+    for (BrokerSession other : sessions) {
+      if (!other.equals(suspect)
+          && other.service.wasDemotedAsDegraded(timing.getLoadMemoryNanos(), nowNanos)) {
+        recentCount++;
+      }
+      if (!Objects.equals(other.heartbeat.rack(), suspect.heartbeat.rack())
+          && other.service.wasDemotedAsDegraded(2 * timing.getStabilizationNanos(), nowNanos)) {
+        otherRackCount++;
+      }
+    }
+    return (otherRackCount >= 2 || recentCount >= Math.max(2, sessions.size() / 3))
+        && traffic.getTotalRate() >= IDLE_ENTRY_RATE * sessions.size();
   }
 
   /** A stall that lasts far longer than an overload's is a failure, and no longer a suspicion. */

@@ -1,12 +1,11 @@
 package io.verdict.server.controller;
 
-import io.verdict.protocol.message.ControllerMessage.ProposedAppointments;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.cluster.CreditTable;
 import io.verdict.protocol.message.ControllerMessage.Announcement;
 import io.verdict.protocol.message.ControllerMessage.Leadership;
 import io.verdict.protocol.message.ControllerMessage.Poll;
 import io.verdict.protocol.message.ControllerMessage.PollResponse;
+import io.verdict.protocol.message.ControllerMessage.ProposedAppointments;
 import io.verdict.protocol.message.ControllerMessage.Subscribe;
 import io.verdict.protocol.message.GatewayMessage.CreditGrant;
 import io.verdict.protocol.metadata.MetadataDelta;
@@ -15,6 +14,7 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.ClientTiming;
 import io.verdict.protocol.timing.CreditTiming;
 import io.verdict.server.runtime.MetadataFeed;

@@ -1,6 +1,5 @@
 package io.verdict.server.partition;
 
-import io.verdict.protocol.message.ControllerMessage.ProposedAppointments;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
@@ -10,6 +9,7 @@ import io.verdict.protocol.message.AuditMessage.ReadMarkers;
 import io.verdict.protocol.message.BrokerMessage.LocateWrite;
 import io.verdict.protocol.message.BrokerMessage.ProducerPing;
 import io.verdict.protocol.message.BrokerMessage.Write;
+import io.verdict.protocol.message.ControllerMessage.ProposedAppointments;
 import io.verdict.protocol.message.CoordinatorMessage.LogTime;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;

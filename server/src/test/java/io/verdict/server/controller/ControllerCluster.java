@@ -185,6 +185,7 @@ final class ControllerCluster {
               context.loopCount(), BrokerConfig.DEFAULT, context.memory(), name -> task -> {})
           .startBroker(context, host);
       new PartitionReporter(context, host::getReplica);
+      context.load().startSampling();
       new ServiceReporter(context, host.getPeerMonitor(), store);
       if (loopIndex == 0) {
         node.view = cluster;

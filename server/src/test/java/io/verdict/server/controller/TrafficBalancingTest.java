@@ -1,8 +1,10 @@
 package io.verdict.server.controller;
 
 import static io.verdict.server.controller.ControllerCluster.FIRST_BROKER_ID;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.verdict.protocol.message.ControllerMessage.PartitionLoads;
 import io.verdict.protocol.metadata.Impairment;
@@ -10,10 +12,14 @@ import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three brokers lead 20 partitions each. The test replaces their reports of the traffic. */
 class TrafficBalancingTest {
@@ -82,6 +88,64 @@ class TrafficBalancingTest {
         .extracting(Impairment::nodeId)
         .containsExactly(
             FIRST_BROKER_ID, FIRST_BROKER_ID + 3, FIRST_BROKER_ID + 6, FIRST_BROKER_ID + 9);
+  }
+
+  @Test
+  void demotesAtMostAThirdOfALoadedClusterPerMinute() {
+    cluster = new ControllerCluster(1, 12);
+    createTopic();
+    reportTraffic(50, 50, 5);
+    Set<Integer> demotedIds = new TreeSet<>();
+
+    for (int nodeId = FIRST_BROKER_ID; nodeId < FIRST_BROKER_ID + 12; nodeId++) {
+      cluster.getNode(nodeId).process.setReportedLoss(30);
+      reportTraffic(50, 50, 2);
+      cluster.getMetadata().getImpairments().stream()
+          .filter(Impairment::demoted)
+          .forEach(impairment -> demotedIds.add(impairment.nodeId()));
+      cluster.getNode(nodeId).process.setReportedLoss(0);
+      reportTraffic(50, 50, 3);
+    }
+
+    assertThat(demotedIds).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 3", "4, 2"})
+  void demotesThreeBrokersAtOnceOnlyIfTheyShareARack(int nodeIdStep, int expectedCount) {
+    cluster = new ControllerCluster(1, 12);
+    createTopic();
+    reportTraffic(50, 50, 5);
+
+    for (int index = 0; index < 3; index++) {
+      cluster.getNode(FIRST_BROKER_ID + index * nodeIdStep).process.setReportedLoss(30);
+    }
+    reportTraffic(50, 50, 3);
+
+    assertThat(cluster.getMetadata().getImpairments())
+        .hasSize(3)
+        .filteredOn(Impairment::demoted)
+        .hasSize(expectedCount);
+  }
+
+  /** The traffic alone explains no delay: the leader's utilization must have risen too. */
+  @ParameterizedTest
+  @CsvSource({"1, 100, false", "40, 100, true", "40, 200, true"})
+  void demotesAHotPartitionsLeaderOnlyWhenItIsSlowerThanItsLoadExplains(
+      int loadedSeconds, int delayMillis, boolean isDemoted) {
+    reportTraffic(5_000, 50, 41 - loadedSeconds);
+    cluster.getNode(hot.leaderId()).process.setMessageCost(ofMillis(1));
+    reportTraffic(5_000, 50, loadedSeconds);
+
+    cluster
+        .simulator
+        .getNetwork()
+        .setSendDelay(ControllerCluster.getHost(hot.leaderId()), ofMillis(delayMillis));
+    reportTraffic(5_000, 50, 3);
+
+    assertThat(cluster.getMetadata().getImpairments())
+        .extracting(Impairment::nodeId, Impairment::demoted)
+        .containsExactly(tuple(hot.leaderId(), isDemoted));
   }
 
   private void reportTraffic(long hotRate, long otherRate, int durationSeconds) {
