@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Elected leaderships leave a failed or impaired controller. Node N leads group N at first. */
@@ -93,8 +94,11 @@ class ControllerLeadershipTest {
     assertThat(scenario.cluster.findLeader(1).findReplica(1).getTerm()).isEqualTo(2);
   }
 
-  @Test
-  void backlogThatSilencesEverySuccessorCausesTwoElections() {
+  /** The second successor's timeout is 1,600 ms, whatever the phase of the heartbeats. */
+  @ParameterizedTest
+  @CsvSource({"0, 1200", "17, 1200", "34, 1200", "0, 1450", "25, 1450"})
+  void backlogThatSilencesEverySuccessorCausesTwoElections(int phaseMillis, int pauseMillis) {
+    scenario.runFor(Duration.ofMillis(phaseMillis));
     shardLeader.killProcess();
     long pausedTerm = 1;
 
@@ -103,7 +107,7 @@ class ControllerLeadershipTest {
       SimulatedNode leader = scenario.cluster.findLeader(1);
       if (leader != null && leader.findReplica(1).getTerm() > pausedTerm) {
         pausedTerm = leader.findReplica(1).getTerm();
-        leader.getProcess().pauseFor(Duration.ofMillis(1_200));
+        leader.getProcess().pauseFor(Duration.ofMillis(pauseMillis));
       }
     }
 

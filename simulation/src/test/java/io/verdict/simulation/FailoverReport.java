@@ -1,6 +1,5 @@
 package io.verdict.simulation;
 
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
 import io.verdict.protocol.log.GroupIds;
@@ -16,10 +15,11 @@ import java.util.stream.LongStream;
  * Prints the latencies of a {@link StormModel} with one fault per period. The arguments are the
  * fault, the size, the first seed, the number of seeds, and the number of faults per seed. With
  * {@code -Dstorm=false} there are no delays or stalls, and {@code -Dverbose=true} prints each
- * fault.
+ * fault. {@code -Dperiod=4} takes less time, but changes the weight of a fault in the percentiles.
  */
 final class FailoverReport {
-  private static final Duration FAULT_DURATION = ofSeconds(5);
+  private static final Duration PERIOD = ofSeconds(Integer.getInteger("period", 10));
+  private static final Duration FAULT_DURATION = PERIOD.dividedBy(2);
 
   enum Fault {
     NONE,
@@ -57,7 +57,12 @@ final class FailoverReport {
       periods.addAll(runPeriods(model, fault, Integer.parseInt(arguments[4])));
     }
     if (Boolean.getBoolean("verbose")) {
-      periods.forEach(period -> printPeriods(period.fault().name(), List.of(period)));
+      for (Period period : periods) {
+        printPeriods(period.fault().name(), List.of(period));
+        period
+            .timelines()
+            .forEach(timeline -> timeline.electionMessages.forEach(System.out::println));
+      }
     }
     for (Fault kind : Fault.values()) {
       printPeriods(kind.name(), periods.stream().filter(period -> period.fault() == kind).toList());
@@ -76,7 +81,8 @@ final class FailoverReport {
       samples.addAll(
           model.runFor(ofSeconds(1).plusNanos(model.context.random.nextLong(50_000_000))));
       List<FailoverTimeline> timelines = injectFault(model, kind);
-      samples.addAll(model.runFor(ofMillis(kind == Fault.ELECTIONS ? 1_975 : 8_975)));
+      samples.addAll(
+          model.runFor((kind == Fault.ELECTIONS ? ofSeconds(3) : PERIOD).minusMillis(1_025)));
       periods.add(new Period(kind, samples, timelines));
     }
     model.completeCheckouts();
@@ -102,19 +108,28 @@ final class FailoverReport {
     }
     model.network.setInterceptor(
         (source, target, message) -> {
-          timelines.forEach(timeline -> timeline.recordMessage(source, message));
+          timelines.forEach(timeline -> timeline.recordMessage(source, target, message));
           return 0;
         });
     for (SimulatedNode node : targets) {
       switch (fault) {
         case KILL_CONTROLLER, KILL_BROKER -> model.killNode(node, FAULT_DURATION);
-        case PAUSE_CONTROLLER, PAUSE_BROKER -> node.getProcess().pauseFor(FAULT_DURATION);
+        case PAUSE_CONTROLLER, PAUSE_BROKER -> pauseNode(model, node);
         default ->
             node.getLoops()
                 .forEach(loop -> loop.context().loop().execute(loop.raft()::deposeLeaders));
       }
     }
     return timelines;
+  }
+
+  /**
+   * An injected delay holds a message in its sender, so a pause stops the messages in flight too.
+   */
+  private static void pauseNode(StormModel model, SimulatedNode node) {
+    node.getProcess().pauseFor(FAULT_DURATION);
+    model.cluster.nodes.forEach(peer -> model.network.blockLink(node.getHost(), peer.getHost()));
+    model.context.simulator.schedule(FAULT_DURATION, model.network::healLinks);
   }
 
   private static void printPeriods(String name, List<Period> periods) {

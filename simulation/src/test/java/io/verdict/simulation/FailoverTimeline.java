@@ -6,11 +6,15 @@ import static java.util.stream.Collectors.joining;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.RaftMessage.GroupMessage;
+import io.verdict.protocol.message.RaftMessage.Suspicion;
 import io.verdict.protocol.message.RaftMessage.Vote;
+import io.verdict.protocol.message.RaftMessage.VoteResponse;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.raft.Replica;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
@@ -32,6 +36,8 @@ final class FailoverTimeline {
   }
 
   private record OpenWrite(Partition partition, TransactionId id) {}
+
+  final List<String> electionMessages = new ArrayList<>();
 
   private final StormModel model;
   private final int shard;
@@ -57,8 +63,18 @@ final class FailoverTimeline {
     return requireNonNull(millisByStep.get(step), step.name());
   }
 
-  void recordMessage(String sourceHost, Message message) {
-    if (message instanceof Vote vote && vote.groupId() == groupId) {
+  void recordMessage(String sourceHost, String targetHost, Message message) {
+    if (message instanceof GroupMessage groupMessage
+        && groupMessage.groupId() == groupId
+        && (message instanceof Suspicion
+            || message instanceof Vote
+            || message instanceof VoteResponse)) {
+      electionMessages.add(
+          "%d %s>%s %s".formatted(getElapsedMillis(), sourceHost, targetHost, message));
+    }
+    if (message instanceof Vote vote
+        && vote.groupId() == groupId
+        && !millisByStep.containsKey(Step.ELECTED)) {
       recordStep(vote.preVote() ? Step.PRE_VOTE_SENT : Step.VOTE_SENT);
     } else if (message instanceof PushOutcome push
         && push.transactionId().shard() == shard
@@ -90,7 +106,11 @@ final class FailoverTimeline {
   }
 
   private void recordStep(Step step) {
-    millisByStep.putIfAbsent(step, (model.context.getNowNanos() - startNanos) / 1_000_000);
+    millisByStep.putIfAbsent(step, getElapsedMillis());
+  }
+
+  private long getElapsedMillis() {
+    return (model.context.getNowNanos() - startNanos) / 1_000_000;
   }
 
   private void pollState() {

@@ -211,15 +211,37 @@ public sealed interface RaftMessage extends Message.NodeOnly {
   @Tag(6)
   record NewerTerm(int groupId, long term) implements RaftMessage, GroupMessage {}
 
-  /** Asks for a vote in {@code term}, or whether one would be granted in the next term. */
+  /**
+   * Asks for a vote in {@code term}, or whether one would be granted in the next term.
+   *
+   * @param acceptsEntries whether a voter may grant it together with further entries of {@code
+   *     lastTerm}
+   */
   @Tag(7)
-  record Vote(int groupId, long term, boolean preVote, long lastIndex, long lastTerm)
+  record Vote(
+      int groupId,
+      long term,
+      boolean preVote,
+      long lastIndex,
+      long lastTerm,
+      @TaggedField(0) boolean acceptsEntries)
       implements RaftMessage, GroupMessage {}
 
-  /** Answers {@link Vote}. A granted vote is synced. */
+  /**
+   * Answers {@link Vote}. A granted vote is synced.
+   *
+   * @param entries all of the voter's entries after the request's {@code lastIndex}, which the
+   *     candidate must add to its log before it counts the vote
+   */
   @Tag(8)
   record VoteResponse(
-      int groupId, long term, long generation, boolean preVote, boolean granted, long walPosition)
+      int groupId,
+      long term,
+      long generation,
+      boolean preVote,
+      boolean granted,
+      long walPosition,
+      @TaggedField(0) List<LogEntry> entries)
       implements RaftMessage, GroupMessage {}
 
   /**
@@ -229,6 +251,18 @@ public sealed interface RaftMessage extends Message.NodeOnly {
    */
   @Tag(9)
   record Resign(int groupId, long term, int successorId) implements RaftMessage, GroupMessage {}
+
+  /**
+   * Tells the other voters, from wire version 4 on, that the sender is about to lose the leader of
+   * {@code term}, or has lost it. It stands for a pre-vote for every log that has {@code
+   * commitIndex} and ends in {@code lastTerm} or later.
+   *
+   * @param canLead whether the sender could campaign now
+   */
+  @Tag(24)
+  record Suspicion(
+      int groupId, long term, long commitIndex, long lastIndex, long lastTerm, boolean canLead)
+      implements RaftMessage, GroupMessage {}
 
   /** Asks a replica to reject all terms below that of the appointee. */
   @Tag(10)

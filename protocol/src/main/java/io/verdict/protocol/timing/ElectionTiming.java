@@ -14,6 +14,40 @@ public record ElectionTiming(Timing timing) {
             + timing.getProcessPauseNanos());
   }
 
+  /**
+   * Returns that silence for a leader whose messages have recently been at most {@code gapNanos}
+   * apart. Under load it is as short as the suspicion of a broker.
+   */
+  public long getMinLeaderTimeoutNanos(long gapNanos) {
+    return Math.min(
+        gapNanos + new ReplicationTiming(timing).getSuspicionNanos(), getMinLeaderTimeoutNanos());
+  }
+
+  /** Returns for how long a gap between a leader's messages extends its timeout. */
+  public long getGapMemoryNanos() {
+    return timing.getDurableResponseNanos();
+  }
+
+  /** Returns how long before its timeout a voter suspects its leader: one message's delay. */
+  public long getSuspicionLeadNanos() {
+    return Math.min(timing.getRoundTripNanos(), timing.getProcessPauseNanos()) / 2;
+  }
+
+  /** Returns how long a voter's suspicion counts. It is repeated in each heartbeat interval. */
+  public long getSuspicionLifetimeNanos() {
+    return getHeartbeatIntervalNanos() + timing.getRoundTripNanos() / 2;
+  }
+
+  /** Returns how long a voter that suspects its leader waits for a better successor's suspicion. */
+  public long getSuspicionSkewNanos() {
+    return timing.getRoundTripNanos();
+  }
+
+  /** Returns how long requests go to a candidate that has not announced its election. */
+  public long getCandidacyTimeoutNanos() {
+    return timing.getDurableResponseNanos();
+  }
+
   /** Returns the limit to which that timeout grows while several controllers pause. */
   public long getMaxLeaderTimeoutNanos() {
     return Math.min(4 * timing.getResponseNanos(), 2 * timing.getDurableResponseNanos());

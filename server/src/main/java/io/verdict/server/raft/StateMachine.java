@@ -27,6 +27,9 @@ public interface StateMachine {
   /** Replaces the state; called first, and on catch-up. An empty array is the initial state. */
   void restoreSnapshot(long index, byte[] state);
 
+  /** Called when this replica requests votes, a round trip before it may be elected. */
+  default void onCandidacy() {}
+
   /** Called when this replica has won an election, a round trip before it may gain leadership. */
   default void onElected() {}
 

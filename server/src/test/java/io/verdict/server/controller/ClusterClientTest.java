@@ -15,6 +15,7 @@ import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.Ping;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.RaftMessage.Suspicion;
 import io.verdict.protocol.message.RaftMessage.Vote;
 import io.verdict.protocol.metadata.AdminOperation.CreateTopic;
 import io.verdict.protocol.metadata.AdminOperation.DeleteTopic;
@@ -197,7 +198,8 @@ class ClusterClientTest {
         .simulator
         .getNetwork()
         .setInterceptor(
-            (source, target, message) -> message instanceof Vote ? Interceptor.DROP : 0);
+            (source, target, message) ->
+                message instanceof Vote || message instanceof Suspicion ? Interceptor.DROP : 0);
     List<Integer> followerIds =
         CONTROLLER_IDS.stream().filter(nodeId -> nodeId != leaderId).toList();
     followerIds.forEach(nodeId -> cluster.getNode(nodeId).process.pauseFor(ofMillis(300)));

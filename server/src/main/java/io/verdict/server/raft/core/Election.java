@@ -2,9 +2,11 @@ package io.verdict.server.raft.core;
 
 import static io.verdict.protocol.net.NodeIdentity.NO_NODE;
 
+import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.message.RaftMessage.GroupMessage;
 import io.verdict.protocol.message.RaftMessage.HealthReport;
 import io.verdict.protocol.message.RaftMessage.Resign;
+import io.verdict.protocol.message.RaftMessage.Suspicion;
 import io.verdict.protocol.message.RaftMessage.Vote;
 import io.verdict.protocol.message.RaftMessage.VoteResponse;
 import io.verdict.protocol.net.Connection;
@@ -15,16 +17,16 @@ import io.verdict.server.raft.health.LeaderTimeout;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides when a replica of an elected group campaigns, and how it votes.
  *
- * <p>Every campaign except a handover starts with a pre-vote, which followers that have heard from
- * a leader recently reject. A follower may therefore start one on weak evidence, such as a closed
- * connection: it succeeds only if a majority has lost the leader too.
+ * <p>Except after a resignation, a candidate first needs evidence that a majority has lost the
+ * leader too, so a follower may act on weak evidence, such as a closed connection. The first
+ * successor usually has it from {@link Suspicions} when its timeout ends. Every other campaign
+ * starts with a pre-vote, which followers that have heard from a leader recently reject.
  */
 final class Election implements LeaderSelection {
   private static final Logger LOG = LoggerFactory.getLogger(Election.class);
@@ -42,10 +44,6 @@ final class Election implements LeaderSelection {
     VOTE
   }
 
-  /** A pre-vote that arrived just before this node lost the leader too, if it does. */
-  private record EarlyPreVote(
-      Connection connection, int candidateId, Vote request, long arrivalNanos) {}
-
   private final RaftHost host;
   private final RaftReplica replica;
   private final ReplicaLog log;
@@ -53,16 +51,26 @@ final class Election implements LeaderSelection {
   private final LeaderTimeout leaderTimeout;
   private final GroupHealth health;
   private final HandoverPolicy handoverPolicy;
+  private final Suspicions suspicions;
   private final List<Integer> rejectingNodeIds = new ArrayList<>();
   private final List<Member> grantingMembers = new ArrayList<>();
   private Phase phase = Phase.IDLE;
   private String reason = "start";
   private long campaignNanos;
-  private long scheduledCampaignNanos = -1;
+  private long scheduledPollNanos = Long.MAX_VALUE;
+
+  /** From then on a follower suspects its leader, and grants pre-votes. */
   private long leaderLeaseEndNanos;
+
+  /** From then on the first successor may request votes. */
+  private long leaderTimeoutEndNanos;
+
   private long campaignBackoffEndNanos;
 
   private int postponementCount;
+
+  /** The end of this candidate's log when it requested the votes. */
+  private long requestLastIndex;
 
   /** Lengthens the timeout while syncs are too slow for an election to complete within it. */
   private int leaderlessTermCount;
@@ -73,8 +81,6 @@ final class Election implements LeaderSelection {
   /** The candidate that has this node's vote, until a leader is known. */
   private int supportedCandidateId = NO_NODE;
 
-  private @Nullable EarlyPreVote earlyPreVote;
-
   Election(RaftHost host, RaftReplica replica) {
     this.host = host;
     this.replica = replica;
@@ -83,6 +89,7 @@ final class Election implements LeaderSelection {
     leaderTimeout = new LeaderTimeout(host, timing);
     health = new GroupHealth(host, replica, timing, leaderTimeout);
     handoverPolicy = new HandoverPolicy(host, replica, health, timing);
+    suspicions = new Suspicions(host, replica, health, timing);
     updateStagger();
     long delayNanos =
         replica.getTerm() == 0 ? timing.getFoundingDelayNanos() : health.getTimeoutNanos(NO_NODE);
@@ -136,35 +143,39 @@ final class Election implements LeaderSelection {
     postponementCount = 0;
     supportedCandidateId = NO_NODE;
     long nowNanos = host.getNowNanos();
+    leaderTimeout.recordLeaderContact();
+    suspicions.withdrawOwnSuspicion();
     long timeoutNanos = health.getTimeoutNanos(replica.getLeaderId());
-    leaderLeaseEndNanos = nowNanos + timeoutNanos * 3 / 4;
-    // The pre-vote changes nothing, so its round trip may overlap the end of the timeout.
-    setCampaignDelay(
-        timeoutNanos
-            - Math.min(health.getQuorumRoundTripNanos(host.getNodeId()), timeoutNanos / 4));
+    // A suspicion changes nothing, so it may travel during the end of the timeout.
+    leaderLeaseEndNanos = nowNanos + timeoutNanos - timing.getSuspicionLeadNanos();
+    leaderTimeoutEndNanos = nowNanos + timeoutNanos;
+    setCampaignDelay(timeoutNanos);
   }
 
   /** Starts failover without waiting for the timeout. */
   @Override
   public void onLeaderLoss(String lossReason) {
-    long nowNanos = host.getNowNanos();
     reason = lossReason;
     leaderLeaseEndNanos = 0;
+    leaderTimeoutEndNanos = 0;
     supportedCandidateId = NO_NODE;
     setCampaignDelay(0);
-    scheduleCampaign(nowNanos);
-    EarlyPreVote early = earlyPreVote;
-    earlyPreVote = null;
-    if (early != null && nowNanos - early.arrivalNanos < timing.getHeartbeatIntervalNanos()) {
-      handleVote(early.connection, early.candidateId, early.request);
-    }
+    schedulePoll(host.getNowNanos());
   }
 
-  /** The periodic poll would start the campaign late, and not in the order of the ranks. */
-  private void scheduleCampaign(long nowNanos) {
-    if (scheduledCampaignNanos != campaignNanos) {
-      scheduledCampaignNanos = campaignNanos;
-      host.getLoop().schedule(campaignNanos - nowNanos, () -> poll(host.getNowNanos()));
+  /** The periodic poll would act late, and start the campaigns out of the order of the ranks. */
+  private void schedulePoll(long pollNanos) {
+    long nowNanos = host.getNowNanos();
+    if (pollNanos < scheduledPollNanos
+        && pollNanos - nowNanos < timing.getHeartbeatIntervalNanos()) {
+      scheduledPollNanos = pollNanos;
+      host.getLoop()
+          .schedule(
+              pollNanos - nowNanos,
+              () -> {
+                scheduledPollNanos = Long.MAX_VALUE;
+                poll(host.getNowNanos());
+              });
     }
   }
 
@@ -194,6 +205,9 @@ final class Election implements LeaderSelection {
       handleVote(connection, senderId, vote);
     } else if (message instanceof VoteResponse response) {
       handleVoteResponse(connection, response);
+    } else if (message instanceof Suspicion suspicion) {
+      suspicions.recordSuspicion(senderId, suspicion);
+      poll(host.getNowNanos());
     } else if (message instanceof HealthReport report) {
       health.handleReport(senderId, report);
     } else if (message instanceof Resign resign && resign.term() == replica.getTerm()) {
@@ -204,7 +218,7 @@ final class Election implements LeaderSelection {
   private void handleResign(Resign resign) {
     if (resign.successorId() == host.getNodeId() && isEligible()) {
       reason = "the leader handed over";
-      requestVotes();
+      requestVotes(/* acceptsEntries= */ false);
     } else if (resign.successorId() == host.getNodeId()) {
       // Declining spares the other voters their election timeout.
       leaderLeaseEndNanos = 0;
@@ -213,11 +227,8 @@ final class Election implements LeaderSelection {
     } else if (resign.successorId() == NO_NODE) {
       onLeaderLoss("the leader resigned");
       // There is no leader left that a pre-vote would protect.
-      if (staggerNanos == 0
-          && replica.getTerm() == resign.term()
-          && isEligible()
-          && host.getStore().getStallNanos() <= timing.getStaggerNanos()) {
-        requestVotes();
+      if (staggerNanos == 0 && canLead()) {
+        requestVotes(/* acceptsEntries= */ false);
       }
     } else {
       leaderLeaseEndNanos = 0;
@@ -249,13 +260,47 @@ final class Election implements LeaderSelection {
     if (replica.isClosed() || replica.getLeader() != null) {
       return;
     }
-    if (nowNanos >= campaignNanos) {
+    if (replica.getLeaderId() != NO_NODE && checkSuspicions(nowNanos)) {
+      requestVotes(/* acceptsEntries= */ true);
+    } else if (nowNanos >= campaignNanos) {
       requestPreVotes();
     } else if (phase == Phase.PRE_VOTE) {
-      sendRequests();
-    } else if (campaignNanos - nowNanos < timing.getHeartbeatIntervalNanos()) {
-      scheduleCampaign(nowNanos);
+      sendRequests(/* acceptsEntries= */ false);
+    } else {
+      schedulePoll(campaignNanos);
     }
+  }
+
+  /** Returns whether this follower must request votes without a pre-vote. */
+  private boolean checkSuspicions(long nowNanos) {
+    if (nowNanos < leaderLeaseEndNanos) {
+      schedulePoll(leaderLeaseEndNanos);
+      return false;
+    }
+    suspicions.sendOwnSuspicion(canLead() && canAddEntries());
+    if (nowNanos < leaderTimeoutEndNanos) {
+      schedulePoll(leaderTimeoutEndNanos);
+      return false;
+    }
+    if (postponementCount == 0 && suspicions.hasPeerSuspicion()) {
+      // A pre-vote would compete with the first successor.
+      postponeCampaign();
+    }
+    if (nowNanos < suspicions.getSkewEndNanos()) {
+      schedulePoll(suspicions.getSkewEndNanos());
+    }
+    return suspicions.isFirstSuccessor();
+  }
+
+  /** A snapshot could replace the log that the entries continue. */
+  private boolean canAddEntries() {
+    return !host.getStore().isDiskFull()
+        && !log.isBacklogged()
+        && !replica.getTransfers().isDownloadingSnapshot();
+  }
+
+  private boolean canLead() {
+    return isEligible() && host.getStore().getStallNanos() <= timing.getStaggerNanos();
   }
 
   private boolean isEligible() {
@@ -277,19 +322,21 @@ final class Election implements LeaderSelection {
     phase = Phase.PRE_VOTE;
     grantingMembers.clear();
     restartTimeout();
-    sendRequests();
+    sendRequests(/* acceptsEntries= */ false);
     countVote(replica.getMember());
   }
 
-  private void requestVotes() {
+  private void requestVotes(boolean acceptsEntries) {
     long term = replica.getTerm() + 1;
     replica.startTerm(term, host.getNodeId());
     phase = Phase.VOTE;
     grantingMembers.clear();
     rejectingNodeIds.clear();
+    requestLastIndex = log.getLastIndex();
     restartTimeout();
-    sendRequests();
+    sendRequests(acceptsEntries);
     LOG.info("Campaigning: groupId={}, term={}, reason={}", replica.getGroupId(), term, reason);
+    log.getStateMachine().onCandidacy();
     host.runAfterSync(
         replica,
         () -> {
@@ -299,14 +346,15 @@ final class Election implements LeaderSelection {
         });
   }
 
-  private void sendRequests() {
+  private void sendRequests(boolean acceptsEntries) {
     Vote request =
         new Vote(
             replica.getGroupId(),
             replica.getTerm(),
             phase == Phase.PRE_VOTE,
             log.getLastIndex(),
-            log.getLastTerm());
+            log.getLastTerm(),
+            acceptsEntries);
     for (Member voter : log.getMembership().voters()) {
       if (voter.nodeId() != host.getNodeId() && !grantingMembers.contains(voter)) {
         host.sendToNode(voter.nodeId(), replica.getGroupId(), request);
@@ -322,7 +370,7 @@ final class Election implements LeaderSelection {
       return;
     }
     if (phase == Phase.PRE_VOTE) {
-      requestVotes();
+      requestVotes(/* acceptsEntries= */ false);
       return;
     }
     LOG.info(
@@ -338,15 +386,15 @@ final class Election implements LeaderSelection {
   private void handleVote(Connection connection, int candidateId, Vote request) {
     int logOrder = log.compareToEnd(request.lastIndex(), request.lastTerm());
     if (request.preVote()) {
-      if (host.getNowNanos() < leaderLeaseEndNanos) {
-        earlyPreVote = new EarlyPreVote(connection, candidateId, request, host.getNowNanos());
-      }
-      sendResponse(connection, true, decidePreVote(candidateId, request.term(), logOrder));
+      sendResponse(
+          connection, true, decidePreVote(candidateId, request.term(), logOrder), List.of());
       return;
     }
+    List<LogEntry> entries = logOrder > 0 ? readMissingEntries(request) : List.of();
+    boolean isCovered = logOrder <= 0 || !entries.isEmpty();
     // The stored vote names a node, not a member, so not even that node gets a second one.
-    if (request.term() < replica.getTerm() || replica.hasVoted() || logOrder > 0) {
-      sendResponse(connection, false, false);
+    if (request.term() < replica.getTerm() || replica.hasVoted() || !isCovered) {
+      sendResponse(connection, false, false, List.of());
       return;
     }
     replica.recordVote(candidateId);
@@ -354,7 +402,23 @@ final class Election implements LeaderSelection {
     phase = Phase.IDLE;
     restartTimeout();
     host.runAfterSync(
-        replica, () -> sendResponse(connection, false, replica.getTerm() == request.term()));
+        replica,
+        () -> sendResponse(connection, false, replica.getTerm() == request.term(), entries));
+  }
+
+  /**
+   * Returns the entries that make a candidate's log equal to this one, or none if it cannot get all
+   * of them. Two logs that end in the same term are prefixes of the log of that term's leader.
+   */
+  private List<LogEntry> readMissingEntries(Vote request) {
+    if (!request.acceptsEntries()
+        || request.lastTerm() != log.getLastTerm()
+        || request.lastIndex() < log.getBaseIndex()) {
+      return List.of();
+    }
+    List<LogEntry> entries =
+        log.getCachedEntries(request.lastIndex() + 1, host.getConfig().maxMessageBytes());
+    return request.lastIndex() + entries.size() == log.getLastIndex() ? entries : List.of();
   }
 
   private boolean decidePreVote(int candidateId, long candidateTerm, int logOrder) {
@@ -377,16 +441,22 @@ final class Election implements LeaderSelection {
     boolean outranked =
         logOrder < 0 || health.getSuccessorOrder().compare(candidateId, host.getNodeId()) < 0;
     if ((phase == Phase.IDLE || (phase == Phase.PRE_VOTE && outranked))
-        && postponementCount++ < MAX_POSTPONEMENT_COUNT) {
-      long previousCampaignNanos = phase == Phase.IDLE ? campaignNanos : 0;
-      phase = Phase.IDLE;
-      setCampaignDelay(timing.getPostponementNanos());
-      campaignNanos = Math.max(campaignNanos, previousCampaignNanos);
+        && postponementCount < MAX_POSTPONEMENT_COUNT) {
+      postponeCampaign();
     }
     return true;
   }
 
-  private void sendResponse(Connection connection, boolean preVote, boolean granted) {
+  private void postponeCampaign() {
+    long previousCampaignNanos = phase == Phase.IDLE ? campaignNanos : 0;
+    postponementCount++;
+    phase = Phase.IDLE;
+    setCampaignDelay(timing.getPostponementNanos());
+    campaignNanos = Math.max(campaignNanos, previousCampaignNanos);
+  }
+
+  private void sendResponse(
+      Connection connection, boolean preVote, boolean granted, List<LogEntry> entries) {
     connection.send(
         new VoteResponse(
             replica.getGroupId(),
@@ -394,7 +464,8 @@ final class Election implements LeaderSelection {
             log.getGeneration(),
             preVote,
             granted,
-            host.getStore().getSyncedWalPosition()));
+            host.getStore().getSyncedWalPosition(),
+            entries));
   }
 
   private void handleVoteResponse(Connection connection, VoteResponse response) {
@@ -404,6 +475,7 @@ final class Election implements LeaderSelection {
             ? phase == Phase.PRE_VOTE
             : phase == Phase.VOTE && response.term() == replica.getTerm();
     if (current && response.granted()) {
+      log.mergeEntries(requestLastIndex, response.entries());
       countVote(Member.createFromPeer(connection, response.generation()));
     } else if (current && phase == Phase.VOTE) {
       countRejection(Member.createFromPeer(connection, response.generation()).nodeId());

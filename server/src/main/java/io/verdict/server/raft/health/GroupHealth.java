@@ -62,9 +62,6 @@ public final class GroupHealth {
     /** From the last report, which it outlives because it explains a silence. */
     long queueDelayNanos;
 
-    /** The round trip within which the node reaches a majority. */
-    long quorumRoundTripNanos;
-
     /** What makes the node slower than its peers now. It is an impairment once it has lasted. */
     @Nullable Impairment slowness;
 
@@ -118,11 +115,8 @@ public final class GroupHealth {
   /** Returns for how long a node may be silent. */
   public long getTimeoutNanos(int nodeId) {
     NodeState node = nodes.get(nodeId);
-    return timeout.getNanos(node == null ? 0 : node.queueDelayNanos);
-  }
-
-  public long getQuorumRoundTripNanos(int nodeId) {
-    return getNode(nodeId).quorumRoundTripNanos;
+    return timeout.getNanos(
+        node == null ? 0 : node.queueDelayNanos, nodeId == replica.getLeaderId());
   }
 
   public boolean isHealthyFor(int nodeId, long durationNanos) {
@@ -263,7 +257,6 @@ public final class GroupHealth {
           }
           Symptom symptom = node.isUnresponsive ? null : table.findSlowness(nodeId);
           provenLoad.recordNode(nodeId, table, node.isUnresponsive || symptom != null, nowNanos);
-          node.quorumRoundTripNanos = table.getRoundTripNanos(nodeId);
           node.isBusy = provenLoad.isBusy(nodeId, table);
           node.slowness =
               symptom == null || (node.isBusy && symptom.cause() == Cause.SLOW)

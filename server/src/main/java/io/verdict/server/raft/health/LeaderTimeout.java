@@ -16,20 +16,43 @@ public final class LeaderTimeout {
   private final HealthContext host;
   private final ElectionTiming timing;
 
-  private long timeoutNanos;
+  private long contactNanos;
+
+  // The longest gaps between the leader's messages in the current and the previous period.
+  private long gapNanos;
+  private long previousGapNanos;
+  private long gapPeriodEndNanos;
+
+  /** The silence that the pauses and the saturation of the group's nodes explain. */
+  private long toleratedNanos;
+
   private long graceEndNanos = Long.MIN_VALUE;
   private int graceFactor = 1;
 
   public LeaderTimeout(HealthContext host, ElectionTiming timing) {
     this.host = host;
     this.timing = timing;
+  }
 
-    timeoutNanos = timing.getMinLeaderTimeoutNanos();
+  public void recordLeaderContact() {
+    long nowNanos = host.getNowNanos();
+    if (nowNanos >= gapPeriodEndNanos) {
+      gapPeriodEndNanos = nowNanos + timing.getGapMemoryNanos();
+      previousGapNanos = gapNanos;
+      gapNanos = 0;
+    }
+    gapNanos = Math.max(gapNanos, nowNanos - contactNanos);
+    contactNanos = nowNanos;
   }
 
   /** Returns the timeout of a node whose loop last reported {@code queueDelayNanos}. */
-  public long getNanos(long queueDelayNanos) {
+  public long getNanos(long queueDelayNanos, boolean isLeader) {
     long maxNanos = timing.getMaxLeaderTimeoutNanos();
+    long minNanos =
+        isLeader
+            ? timing.getMinLeaderTimeoutNanos(Math.max(gapNanos, previousGapNanos))
+            : timing.getMinLeaderTimeoutNanos();
+    long timeoutNanos = Longs.constrainToRange(toleratedNanos, minNanos, maxNanos);
     return Math.max(
         host.getNowNanos() < graceEndNanos ? graceFactor * maxNanos : timeoutNanos,
         Math.min(
@@ -56,14 +79,11 @@ public final class LeaderTimeout {
     LongStream peerPauses = peerIds.stream().mapToLong(monitor::getPauseNanos);
     // This node's pauses count twice, since its view of the peers is then unreliable.
     long ownPauseNanos = monitor.getPauseNanos(host.getNodeId());
-    long toleratedNanos =
+    toleratedNanos =
         Math.max(
             HealthTable.computeCommonSilenceNanos(
                 host.getTiming(),
                 LongStream.concat(peerPauses, LongStream.of(ownPauseNanos, ownPauseNanos))),
             host.getTiming().getSaturatedResponseNanos(monitor.getLoopDelayNanos()));
-    timeoutNanos =
-        Longs.constrainToRange(
-            toleratedNanos, timing.getMinLeaderTimeoutNanos(), timing.getMaxLeaderTimeoutNanos());
   }
 }

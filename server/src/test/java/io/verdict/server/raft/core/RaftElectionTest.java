@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.RaftMessage.Append;
+import io.verdict.protocol.message.RaftMessage.Suspicion;
 import io.verdict.server.raft.RaftConfig;
 import io.verdict.server.raft.Replica;
 import java.time.Duration;
@@ -134,6 +136,84 @@ class RaftElectionTest {
 
     // The resignation, a vote and the first entry.
     assertThat(measureFailoverMillis(node -> node.host.deposeLeaders())).isBetween(200L, 240L);
+  }
+
+  @Test
+  void replacesAKilledLeaderWithoutAPreVote() {
+    startCluster(1);
+    cluster.simulator.getNetwork().setDelay(Duration.ofMillis(40), Duration.ofMillis(41));
+
+    // The close, the suspicions, a vote and the first entry.
+    assertThat(measureFailoverMillis(RaftTestNode::kill)).isBetween(240L, 260L);
+  }
+
+  @Test
+  void replacesABusyLeaderSoonerThanAnIdleOne() {
+    startCluster(1);
+    Replica leader = cluster.waitForLeader(SHARD).getReplica(SHARD);
+    cluster.commitCommands(leader, 1);
+    for (int millis = 0; millis < 1_200; millis += 2) {
+      leader.appendEntry(cluster.createCommand());
+      cluster.runForMillis(2);
+    }
+
+    assertThat(measureFailoverMillis(node -> node.process.pause())).isBetween(125L, 140L);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void idleLeaderOutlastsTheLongestHealthyPauseDuringAStorm(long seed) {
+    startCluster(seed);
+    startStorm();
+    cluster.runForMillis(1_000);
+    for (int count = 0; count < 30; count++) {
+      cluster.getNode(1).process.pauseFor(Duration.ofMillis(100));
+      cluster.runForMillis(1_007);
+    }
+
+    assertThat(cluster.getElectionCount()).isEqualTo(GROUP_IDS.size());
+  }
+
+  @Test
+  void firstSuccessorGetsTheEntriesThatItLacksWithTheVotes() {
+    startCluster(1);
+    RaftTestNode oldLeader = cluster.waitForLeader(SHARD);
+    Replica leader = oldLeader.getReplica(SHARD);
+    // Node 2 is the first successor. The others do not learn that the entry is committed.
+    long index = leader.getLastIndex() + 1;
+    cluster.filter =
+        (sourceId, targetId, message) ->
+            message instanceof Append append
+                && append.groupId() == SHARD
+                && append.term() == 1
+                && (targetId == 2 || append.commitIndex() >= index);
+    cluster.commitCommands(leader, 1);
+
+    assertThat(measureFailoverMillis(RaftTestNode::kill)).isLessThan(10);
+    assertThat(cluster.findLeader(SHARD).nodeId).isEqualTo(2);
+    assertThat(cluster.getReplica(2, SHARD).getMaxEntryTerm(index)).isEqualTo(1);
+  }
+
+  @Test
+  void successorThatLacksCommittedEntriesIsSkipped() {
+    startCluster(1);
+    cluster.filter =
+        (sourceId, targetId, message) ->
+            message instanceof Append && sourceId == 1 && targetId == 2;
+    cluster.commitCommands(cluster.getReplica(1, SHARD), 1);
+    cluster.runForMillis(60);
+
+    assertThat(measureFailoverMillis(RaftTestNode::kill)).isLessThan(10);
+    assertThat(cluster.findLeader(SHARD).nodeId).isEqualTo(0);
+    assertThat(cluster.getReplica(0, SHARD).getTerm()).isEqualTo(2);
+  }
+
+  @Test
+  void electsALeaderIfNoPeerSendsSuspicions() {
+    startCluster(1);
+    cluster.filter = (sourceId, targetId, message) -> message instanceof Suspicion;
+
+    assertThat(measureFailoverMillis(node -> node.process.pause())).isLessThan(260);
   }
 
   @Test
