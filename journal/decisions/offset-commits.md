@@ -49,8 +49,9 @@ commits 40, 50 in a transaction, and then 100, which must succeed. These attempt
 The last row does not stand. librdkafka's retries of a synchronous commit end before the call returns, so they precede the transaction, and only the
 delayed original follows it. The retry of an asynchronous commit on a new connection was a known issue of 0.3.0, so refusing the original makes nothing worse.
 A consumer has one connection to its coordinator. Once its member id has appeared on a connection with a later handshake, no caller waits on the
-earlier one, and refusing its commits needs no guess and fails no call. Release 0.3.0 refused them, so this part of the withdrawal is an open bug:
-`PipelinedCommitTest.delayedCommitOnAReplacedConnectionKeepsTheLowerOffsetOfALaterTransaction` stores 9 instead of 3.
+earlier one, and refusing its commits needs no guess and fails no call. Release 0.3.0 refused them, so this part of the withdrawal was a bug:
+`PipelinedCommitTest.delayedCommitOnAReplacedConnectionKeepsTheLowerOffsetOfALaterTransaction` stored 9 instead of 3. The coordinator now notes the connection of
+each librdkafka member's heartbeats and commits, and refuses a commit from another one after a transaction. A delayed heartbeat does not move that note back.
 
 The argument stands for a member that has not yet reconnected. Two more attempts failed on paper:
 

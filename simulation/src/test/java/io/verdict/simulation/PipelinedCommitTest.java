@@ -2,7 +2,6 @@ package io.verdict.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.testkit.simulator.SimulatedSocket;
@@ -36,8 +35,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Commits offsets without waiting for the responses, as {@code commitAsync} does. */
 class PipelinedCommitTest implements SimulatedSocket.Handler {
@@ -328,9 +325,6 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
 
   /** A consumer has one connection to its coordinator, so it has abandoned the earlier one. */
   @Test
-  @ExpectedToFail(
-      value = "replaced-connection-undoes-transaction: a member's connections are not compared",
-      withExceptions = MultipleFailuresError.class)
   void delayedCommitOnAReplacedConnectionKeepsTheLowerOffsetOfALaterTransaction() {
     Pipeline pipeline = new Pipeline(Sender.MEMBER);
     pipeline.sendCommit(2);
@@ -338,12 +332,7 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     pipeline.socket.delayOutput(Duration.ofSeconds(5));
     pipeline.sendCommit(9);
     RequestHeader delayedHeader = pendingHeaders.remove();
-    sendRequest(
-        connectToCoordinator("librdkafka", "reconnected"),
-        new HeartbeatRequestData()
-            .setGroupId(GROUP_ID)
-            .setMemberId(pipeline.commit.memberId())
-            .setGenerationId(pipeline.commit.generationIdOrMemberEpoch()));
+    pipeline.sendHeartbeat(connectToCoordinator("librdkafka", "reconnected"));
     assertThat(awaitLastError()).isEqualTo(Errors.NONE);
     pendingHeaders.add(delayedHeader);
 
@@ -351,9 +340,28 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     assertThat(fetchOffset(pipeline.client)).isEqualTo(3);
     awaitLastError();
 
-    long storedOffset = fetchOffset(pipeline.client);
-    // Only this assertion throws the expected exception type, so a failed setup fails the test.
-    assertAll(() -> assertThat(storedOffset).isEqualTo(3));
+    assertThat(errors).last().isEqualTo(Errors.POLICY_VIOLATION);
+    assertThat(fetchOffset(pipeline.client)).isEqualTo(3);
+  }
+
+  @Test
+  void delayedHeartbeatOnAReplacedConnectionRefusesNoCommitOnTheCurrentOne() {
+    Pipeline pipeline = new Pipeline(Sender.MEMBER);
+    pipeline.socket.delayOutput(Duration.ofSeconds(5));
+    pipeline.sendHeartbeat(pipeline.socket);
+    RequestHeader delayedHeader = pendingHeaders.remove();
+    SimulatedSocket currentSocket = connectToCoordinator("librdkafka", "reconnected");
+    pipeline.sendHeartbeat(currentSocket);
+    assertThat(awaitLastError()).isEqualTo(Errors.NONE);
+    pendingHeaders.add(delayedHeader);
+    assertThat(awaitLastError()).isEqualTo(Errors.NONE);
+
+    pipeline.runTransaction(3);
+    pipeline.commit.topics().get(0).partitions().get(0).setCommittedOffset(9);
+    sendRequest(currentSocket, pipeline.commit);
+
+    assertThat(awaitLastError()).isEqualTo(Errors.NONE);
+    assertThat(fetchOffset(pipeline.client)).isEqualTo(9);
   }
 
   @Test
@@ -402,6 +410,15 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     void sendCommit(long offset) {
       commit.topics().get(0).partitions().get(0).setCommittedOffset(offset);
       sendRequest(socket, commit);
+    }
+
+    void sendHeartbeat(SimulatedSocket connection) {
+      sendRequest(
+          connection,
+          new HeartbeatRequestData()
+              .setGroupId(GROUP_ID)
+              .setMemberId(commit.memberId())
+              .setGenerationId(commit.generationIdOrMemberEpoch()));
     }
 
     void runTransaction(long offset) {

@@ -26,6 +26,9 @@ public final class GroupConflicts {
   /** Stands among the barriers for a transaction's write that lowered an offset. */
   private record Rewind(Object offsetKey) {}
 
+  /** Changes whenever a heartbeat or a commit of the member shows its current connection. */
+  private record MemberConnection(String consumerGroupId, String memberId) {}
+
   /** Makes the client repeat its request, which then has a later bound. */
   public static final class ConflictException extends CoordinatorLoadInProgressException {
     private static final long serialVersionUID = 1;
@@ -81,8 +84,24 @@ public final class GroupConflicts {
 
   /** Only this coordinator's rewinds count, because a delayed request stays with its broker. */
   public boolean hasLaterRewind(OffsetCommitKey key, RequestOrder order) {
-    return hasLaterBarrier(
-        new Rewind(key), order.withBaseVersion(Math.max(order.baseVersion(), loadNanos)));
+    return hasLaterBarrier(new Rewind(key), limitToLeadership(order));
+  }
+
+  /** Ignores a request that may precede the latest one on another connection. */
+  public void recordConnection(String consumerGroupId, String memberId, RequestOrder order) {
+    if (!hasLaterConnection(consumerGroupId, memberId, order)) {
+      recordChanges(List.of(new MemberConnection(consumerGroupId, memberId)), order);
+    }
+  }
+
+  /** Returns whether the member has used another connection since the request may have left. */
+  public boolean hasLaterConnection(String consumerGroupId, String memberId, RequestOrder order) {
+    return hasConflict(
+        List.of(new MemberConnection(consumerGroupId, memberId)), limitToLeadership(order));
+  }
+
+  private RequestOrder limitToLeadership(RequestOrder order) {
+    return order.withBaseVersion(Math.max(order.baseVersion(), loadNanos));
   }
 
   public boolean precedesLoading(RequestOrder order) {

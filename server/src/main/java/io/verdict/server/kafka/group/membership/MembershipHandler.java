@@ -185,7 +185,21 @@ public final class MembershipHandler {
         data.groupId(),
         reply,
         (coordinator, result) ->
-            coordinator.executeWrite(groups -> groups.classicGroupHeartbeat(client, data), result));
+            coordinator.executeWrite(
+                groups -> {
+                  var heartbeat = groups.classicGroupHeartbeat(client, data);
+                  recordConnection(coordinator, data.groupId(), data.memberId());
+                  return heartbeat;
+                },
+                result));
+  }
+
+  /** Other clients' delayed commits get a retriable refusal, which needs no such evidence. */
+  private void recordConnection(
+      PartitionCoordinator coordinator, String consumerGroupId, String memberId) {
+    if (request.getConnection().isLibrdkafka()) {
+      coordinator.getConflicts().recordConnection(consumerGroupId, memberId, orderIfOpen);
+    }
   }
 
   public void leaveGroup(LeaveGroupRequestData data) {
@@ -293,6 +307,7 @@ public final class MembershipHandler {
                             request.getConnection().isJavaClient(),
                             () -> {
                               var heartbeat = applyHeartbeat(groups, data);
+                              recordConnection(coordinator, data.groupId(), data.memberId());
                               return data.memberEpoch() == 0
                                   ? coordinator
                                       .getJoinEpochs()

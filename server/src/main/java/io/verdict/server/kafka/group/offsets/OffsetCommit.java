@@ -118,6 +118,9 @@ final class OffsetCommit {
             .setPartition(firstTopic.partitions().get(0).partitionIndex()));
     var commit = groups.commitOffset(client, data);
     GroupConflicts conflicts = coordinator.getConflicts();
+    if (isLibrdkafka && isFromMember) {
+      conflicts.recordConnection(data.groupId(), data.memberId(), provenOrder);
+    }
     List<CoordinatorRecord> records = new ArrayList<>();
     Set<TopicPartition> refusedPartitions = new HashSet<>();
     for (CoordinatorRecord record : commit.records()) {
@@ -148,7 +151,10 @@ final class OffsetCommit {
     return new CoordinatorResult<>(records, addErrors(commit.response(), refusedPartitions));
   }
 
-  /** Returns false if a transaction that may follow {@code record} is above it, or has rewound. */
+  /**
+   * Returns false if a transaction may follow {@code record}, and is above it or has rewound, or if
+   * the member has also left this connection, so that no caller waits.
+   */
   private boolean applyFloor(PartitionCoordinator coordinator, CoordinatorRecord record) {
     var key = (OffsetCommitKey) record.key();
     var value = (OffsetCommitValue) record.value().message();
@@ -156,7 +162,8 @@ final class OffsetCommit {
     GroupConflicts conflicts = coordinator.getConflicts();
     if (conflicts.hasLaterBarrier(key, provenOrder)
         && (value.offset() < floors.getHighestOffset(key)
-            || conflicts.hasLaterRewind(key, provenOrder))) {
+            || conflicts.hasLaterRewind(key, provenOrder)
+            || conflicts.hasLaterConnection(data.groupId(), data.memberId(), provenOrder))) {
       return false;
     }
     return floors.admitCommit(key, value, data.memberId());
