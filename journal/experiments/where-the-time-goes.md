@@ -4,3 +4,64 @@
 
 One machine cannot run 65 nodes at 40,000 checkouts/s without the nodes competing for processors, and it has no real network. On separate machines:
 which resource or wait sets the checkout's latency, what sets the highest rate, and does the storm's onset still cause refusals when each node has its own cores?
+
+## Method
+
+The cluster had 5 controllers of 8 cores, 60 brokers of 4 cores in three racks, and 16 machines for the load, each a virtual machine with JDK 25 and default settings.
+Their packets pass through a tunnel on each machine's own cores. `bench` ran `workloads/checkout` for 40 s and `workloads/failures` for 100 s, once each, with the consumers'
+`receive.buffer.bytes=-1`, and both history checks passed. The stages come from [its timeline](checkout-timeline.md), and the machines' time from `scripts/measure-machine-time`.
+
+**The limit** counts the protocol's sequential steps: eight hops, half a fetch cycle, two fsyncs, and two waits for a controller's packet budget. An idle hop takes 1.2 ms here, an fsync 0.5 ms and
+each wait 1.5 ms. The storm adds a mean of 25 ms to each of those nine hops, which gives 240 ms. A failover cannot be noticed in less than the storm's longest round trip of 100 ms, and then needs at least six more hops.
+So the limit for a checkout that meets one is about 500 ms.
+
+## Commit a0e45a42, at 40,000 checkouts/s
+
+Times are in milliseconds. A stage's two figures are its means for the typical checkout and for the slowest 1%.
+
+| | Limit | Without faults | Limit | Under `failures` |
+|---|---|---|---|---|
+| **p50; p90; p99; p99.9** | **15** | **106; 161; 253; 367** | **240; p99 500** | **408; 542; 1,061; 1,296** |
+| The same for release 0.3.0 | | 144; p99 501; 1,004 | | 468; 674; 1,210; 1,649 |
+| To the slowest partition | 1.2 | 9 / 28 | 26 | 41 / 42 |
+| Its replication | 2.9 | 12 / 62 | 53 | 85 / 90 |
+| The vote's pacing, resends and hop | 2.7 | 15 / 24 | 28 | 43 / 114 |
+| The shard's key lookup and replication | 2.9 | 25 / 38 | 53 | 88 / 127 |
+| The push, or the answer | 2.7 | 13 / 32 | 28 | 39 / 56 |
+| Waiting for earlier transactions | 0 | 13 / 47 | 0 | 25 / **660** |
+| The fetch | 2.4 | 19 / 66 | 52 | 88 / 67 |
+| **Cores of a broker: median; 90%; last** | | | | |
+| Computing, in its event loops and log writer | | 0.53; 0.60; 0.74 | | 0.53; 0.59; 0.73 |
+| Sending: the tunnel and kernel workers | | 1.34; 1.45; 1.56 | | 1.17; 1.24; 1.39 |
+| Idle, waiting for the disk | | 0.34; 0.41; 0.43 | | 0.33; 0.37; 0.37 |
+| Taken by the host | | 0.19; 0.70; 1.46 | | 0.13; 0.45; 1.03 |
+| Idle, waiting for messages | | 1.42; 1.68; 1.77 | | 1.75; 2.02; 2.23 |
+| Event loops that wait for a processor | | 0.25; 0.32; 0.39 | | 0.20; 0.24; 0.34 |
+| Packets received per second | | 9,300; 10,400; 10,800 | | 6,200; 6,600; 7,100 |
+| **Cores of a controller: median; last** | | | | |
+| Computing | | 0.83; 0.96 | | 0.78; 0.85 |
+| Sending | | 1.73; 1.89 | | 1.50; 1.71 |
+| Idle, waiting for the disk | | 0.28; 0.33 | | 0.24; 0.26 |
+| Taken by the host | | 1.18; 1.47 | | 0.34; 1.56 |
+| Idle, waiting for messages | | 3.78; 4.85 | | 4.80; 5.60 |
+| Packets received per second | | 21,700; 25,700 | | 10,700; 13,800 |
+
+The rows of cores that add several threads add their quantiles.
+
+**Why the last were last.**
+
+- **Without faults, a slower machine.** In each of the five worst seconds, the host took 1.8 to 3 cores from one controller. Over all seconds, the p99 correlates with that share (0.52) and not with collections.
+  The typical checkout is slow for another reason: a broker handles 14 packets per checkout, which cost 2.5 times its own work, and every hop queues for processors on both machines.
+- **Under `failures`, waiting for others.** The slowest 1% are mostly bystanders. A partition gets 60 writes a second, so within about 200 ms of a fault nearly every partition holds a transaction that waits for the failed node.
+  A broker's failure costs as much as a controller's. The typical hop takes 42 ms and not 25, because a delayed message also holds back the later ones on its connection.
+
+So the failovers must release the bystanders sooner, and the calm path must send fewer packets.
+
+## Beyond that rate
+
+| Load | Result | What stopped it |
+|---|---|---|
+| Steps from 80,000 to 300,000/s | At most about 150,000/s committed. The check **failed** with stalled readers, in a run without the receive buffer setting. 2,394 calls ended as `UNKNOWN` | The load machines, at 38,000 packets/s each way: direct writes cost four packets per checkout. Brokers and controllers stayed a third idle. Brokers were demoted as slow 30 times, without any fault |
+| `workloads/sale` | 70,000 to 100,000/s of 120,000/s, and 2.6 million checkouts failed. The run was stopped without a check | The load machines again, which had under one idle core. An idle producer sends 9 packets a second, so 10,000 of them take half of a broker's packets at 40,000/s. After the load, 1.5 million records stayed undelivered for 45 s; the cause is unknown |
+
+**Mistake:** the first runs left the stock consumers' receive buffer at 64 KiB, beside packets of 60,000 bytes. The fetch then took 940 to 1,430 ms of the slowest 1%, and the p99 was 814 and 1,479 ms.
