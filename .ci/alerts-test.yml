@@ -258,15 +258,3 @@ tests:
           - exp_labels: {job: verdict, severity: critical}
             exp_annotations:
               summary: The backup gets no new restore points.
-  - interval: 1m
-    input_series:
-      - series: 'verdict_backup_age_seconds{job="verdict",instance="n1"}'
-        values: 3153600000x8 1x5 3153600000x20
-    alert_rule_test:
-      - {eval_time: 10m, alertname: VerdictBackupOverdue}
-      - eval_time: 25m
-        alertname: VerdictBackupOverdue
-        exp_alerts:
-          - exp_labels: {job: verdict, severity: critical}
-            exp_annotations:
-              summary: The backup gets no new restore points.

@@ -97,11 +97,7 @@ groups:
         annotations:
           summary: Idempotency keys will fill the controller's disk within 14 days.
       - alert: VerdictBackupOverdue
-        # Controllers that have all restarted know no restore point, and report 100 years.
-        expr: >-
-          max by (job) (verdict_problem{kind="BACKUP_OVERDUE"}) == 1
-          or (min by (job) (verdict_backup_age_seconds) > 3e9
-          and min by (job) (min_over_time(verdict_backup_age_seconds[1d])) < 3e9)
+        expr: max by (job) (verdict_problem{kind="BACKUP_OVERDUE"}) == 1
         for: 2m
         labels: {severity: critical}
         annotations:

@@ -26,6 +26,21 @@ a wait for deferred commits 106 times, and the present rule never. Four things d
 | Lifting a fence | impossible | a command for it would race with a paused promotion, and leave two primaries |
 | Permission | `read` and `alter` on the cluster | `read` alone: auditors have it, and would gain every record and verifier |
 
+## The gaps of the first version
+
+| Problem | Chosen | Rejected, and why |
+|---|---|---|
+| A promotion fenced the primary for a standby that was stopped or behind | a probe in the store, which a node answers after it has applied the earlier points | a heartbeat object per node: it needs a clock, a write every few seconds, and deletions |
+| `BACKUP_OVERDUE` ended with a restart of the controllers | a file on each controller, written every 10 s, and `verdict backup forget` | a metadata entry: every node and client would get a change every 10 s |
+| Each restored node read almost every object, so the total grew with the square of the cluster's size | one checksummed section per group, and range reads that span gaps of up to 64 KiB | one object per partition: 2,000 writes per second |
+| A shard whose log had overtaken the archiver was copied again in full | the scan of a lagging replica, which omits earlier keys and ended tables. The manifest names the earlier copy | a scan since the chain's first snapshot: it needs no earlier entries, but repeats days of keys |
+| The first copy had no rate limit | a limit per node, from which each group's growth since the previous cut is exempt | one limit for all reads: below the write rate, the copy would never end |
+| `create` and `promote` competed with a running archiver for each manifest number, and a slower one lost every time | they accept that archiver's point, if its cut is later than their start | stopping the archiver first: one more step in the runbook |
+| The store fails after the fence | retries for 30 s, and a message that names the fence | lifting the fence, as above. It remains a known issue |
+
+The time of a restore was linear in the chain's length already: it reads each manifest once for the metadata and once for the entries.
+The importer wrote scanned keys without submitting the queued writes of earlier entries, which could then have overwritten them. That was found by reading, and no test has shown it.
+
 ## What failed
 
 - A page of keys first carried its replica's applied index, as the earliest cut that may use it. A rebuilt replica's store is ahead of that index. Now a round that reads keys is no restore point.
@@ -44,3 +59,4 @@ Three controllers, three brokers, the load and the archiver shared three cores o
 - **Restore.** The independent recorder ran for 80 s while four nodes and the archiver were killed. After it ended, all disks were deleted and restored from 108 MB, in 2.4 to 2.9 s per node. Its check and the audit passed.
 - **Planned promotion.** The recorder ran through it, with a new chain every 26 s, after two nodes and two followers had been killed. The command took 7.9 s, and the followers ended 2.3 s later. Starting the six nodes took 21 s.
   The check passed, with 108,106 records for each of three readers.
+- **The backlog's rate.** A first copy of 24.5 MB from three brokers took 1.8 s without a limit, and 10.1 s at 1 MB/s per node.

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import io.verdict.client.ClusterLoss;
 import io.verdict.client.internal.ClientConfig;
 import io.verdict.server.backup.archive.ObjectStore;
+import io.verdict.server.backup.copy.Archiver;
 import io.verdict.server.recovery.backup.ClusterBackup;
 import io.verdict.server.recovery.plan.Findings.UndeliveredBatch;
 import java.io.IOException;
@@ -28,6 +29,8 @@ final class BackupCommand {
   private static final double MAX_RETENTION_DAYS = 36_500;
 
   record NodeReport(int nodeId, String directory) {}
+
+  record ForgetReport(boolean forgotten) {}
 
   record RestoreReport(
       int nodeId,
@@ -73,6 +76,25 @@ final class BackupCommand {
     }
   }
 
+  static final class BacklogOption {
+    @Option(
+        names = "--backlog-rate",
+        paramLabel = "MB_PER_SECOND",
+        description =
+            "The rate at which each node's existing data is read, in addition to its new writes. Default: "
+                + Archiver.DEFAULT_BACKLOG_MB_PER_SECOND
+                + ".")
+    double megabytesPerSecond = Archiver.DEFAULT_BACKLOG_MB_PER_SECOND;
+
+    double getBytesPerSecond() {
+      if (!(megabytesPerSecond >= 1)) {
+        throw new IllegalArgumentException(
+            "--backlog-rate must be at least 1 MB per second, but is " + megabytesPerSecond);
+      }
+      return megabytesPerSecond * 1e6;
+    }
+  }
+
   @Command(
       name = "run",
       description =
@@ -90,6 +112,7 @@ final class BackupCommand {
               description =
                   "Keep restore points for at least this long. By default none is deleted.")
           @Nullable Double retentionDays,
+      @Mixin BacklogOption backlog,
       @Mixin ArchiveOptions archive,
       @Mixin ClientOptions client,
       @Mixin OutputOptions output)
@@ -103,6 +126,7 @@ final class BackupCommand {
           "--retention-days must be above 0 and at most 36500, but is " + retentionDays);
     }
 
+    double backlogBytesPerSecond = backlog.getBytesPerSecond();
     ClientConfig config = new ClientConfig(client.readProperties());
     new OnlineBackup(archive.openStore(), output)
         .runArchiver(
@@ -110,7 +134,21 @@ final class BackupCommand {
             Duration.ofMillis(Math.round(intervalSeconds * 1_000)),
             retentionDays == null
                 ? null
-                : Duration.ofMillis(Math.round(retentionDays * Duration.ofDays(1).toMillis())));
+                : Duration.ofMillis(Math.round(retentionDays * Duration.ofDays(1).toMillis())),
+            backlogBytesPerSecond);
+  }
+
+  @Command(
+      name = "forget",
+      description =
+          "End the reports that an online backup is overdue, after you have stopped its archiver permanently. It deletes no restore point.")
+  void forgetBackup(@Mixin ClientOptions client, @Mixin OutputOptions output) throws IOException {
+    ClientConfig config = new ClientConfig(client.readProperties());
+    try (BackupRuntime runtime = new BackupRuntime()) {
+      runtime.runTask(() -> runtime.connectToCluster(config).forgetPoint());
+    }
+    output.printReport(
+        new ForgetReport(true), () -> "The controllers no longer expect restore points.");
   }
 
   @Command(
@@ -138,6 +176,7 @@ final class BackupCommand {
               paramLabel = "DIR",
               description = "The stopped node's data.dir.")
           @Nullable Path dataDirectory,
+      @Mixin BacklogOption backlog,
       @Mixin BackupOption option,
       @Mixin ArchiveOptions archive,
       @Mixin ClientOptions client,
@@ -147,7 +186,8 @@ final class BackupCommand {
       throw new IllegalArgumentException("Give --data-dir with --backup-dir, and not with --to");
     } else if (dataDirectory == null) {
       ClientConfig config = new ClientConfig(client.readProperties());
-      new OnlineBackup(archive.openStore(), output).createPoint(config);
+      new OnlineBackup(archive.openStore(), output)
+          .createPoint(config, backlog.getBytesPerSecond());
       return;
     }
 

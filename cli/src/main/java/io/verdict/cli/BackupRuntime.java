@@ -8,7 +8,6 @@ import io.verdict.protocol.netty.NettyNetwork;
 import io.verdict.server.backup.archive.AsyncArchive;
 import io.verdict.server.backup.archive.ObjectStore;
 import io.verdict.server.backup.call.Steps;
-import io.verdict.server.backup.copy.Archiver;
 import io.verdict.server.backup.copy.SourceCluster;
 import io.verdict.server.runtime.ThreadWorkerFactory;
 import java.io.IOException;
@@ -24,17 +23,16 @@ final class BackupRuntime implements AutoCloseable {
   final ThreadWorkerFactory workers =
       new ThreadWorkerFactory("backup", failure::completeExceptionally);
   final EventLoop loop = network.getLoops().get(0);
-  final AsyncArchive archive;
 
-  BackupRuntime(ObjectStore store) {
-    archive = new AsyncArchive(loop, workers, store);
+  AsyncArchive openArchive(ObjectStore store) {
+    return new AsyncArchive(loop, workers, store);
   }
 
   /** Must be called on the loop. */
-  Archiver createArchiver(ClientConfig config, Archiver.Listener listener) {
-    EventLoop clientLoop = ((NettyLoop) loop).withCredentials(config.getCredentials());
-    return new Archiver(
-        loop, new SourceCluster(clientLoop, config.getBootstrapAddresses()), archive, listener);
+  SourceCluster connectToCluster(ClientConfig config) {
+    return new SourceCluster(
+        ((NettyLoop) loop).withCredentials(config.getCredentials()),
+        config.getBootstrapAddresses());
   }
 
   /** Starts {@code task} on the loop, and waits for its result or for the failure of a thread. */

@@ -97,24 +97,44 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
     }
   }
 
-  void createPoint(ClientConfig config) throws IOException {
-    try (BackupRuntime runtime = new BackupRuntime(store)) {
+  void createPoint(ClientConfig config, double backlogBytesPerSecond) throws IOException {
+    try (BackupRuntime runtime = new BackupRuntime()) {
+      AsyncArchive archive = runtime.openArchive(store);
       ProgressPrinter progress = new ProgressPrinter(/* printsPoints= */ false);
       PointReport report =
           new PointReport(
               runtime.runTask(
-                  () -> runtime.createArchiver(config, progress).createPoint(STALL_TIMEOUT)));
+                  () ->
+                      new Archiver(
+                              runtime.loop,
+                              runtime.connectToCluster(config),
+                              archive,
+                              backlogBytesPerSecond,
+                              progress)
+                          .createPoint(STALL_TIMEOUT)));
       output.printReport(
           report, () -> "Created the restore point %s.".formatted(report.formatText()));
     }
   }
 
-  void runArchiver(ClientConfig config, Duration interval, @Nullable Duration retention)
+  void runArchiver(
+      ClientConfig config,
+      Duration interval,
+      @Nullable Duration retention,
+      double backlogBytesPerSecond)
       throws IOException {
-    try (BackupRuntime runtime = new BackupRuntime(store)) {
+    try (BackupRuntime runtime = new BackupRuntime()) {
+      AsyncArchive archive = runtime.openArchive(store);
       ProgressPrinter progress = new ProgressPrinter(/* printsPoints= */ true);
       runtime.runTask(
-          () -> runtime.createArchiver(config, progress).runContinuously(interval, retention));
+          () ->
+              new Archiver(
+                      runtime.loop,
+                      runtime.connectToCluster(config),
+                      archive,
+                      backlogBytesPerSecond,
+                      progress)
+                  .runContinuously(interval, retention));
     }
   }
 
@@ -148,9 +168,10 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
   }
 
   void verifyPoint(Manifest point) throws IOException {
-    try (BackupRuntime runtime = new BackupRuntime(store)) {
+    try (BackupRuntime runtime = new BackupRuntime()) {
+      AsyncArchive archive = runtime.openArchive(store);
       LongConsumer progress = createReadProgress(point);
-      ChainReader reader = ChainReader.readAllGroups(runtime.archive, point);
+      ChainReader reader = ChainReader.readAllGroups(archive, point);
       runtime.runTask(
           () ->
               reader.readPieces(
@@ -160,8 +181,7 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
                   }));
       RestoredCluster cluster =
           runtime.runTask(
-              () ->
-                  new MetadataReader(runtime.archive).readCluster(point, /* isLossless= */ false));
+              () -> new MetadataReader(archive).readCluster(point, /* isLossless= */ false));
       var report =
           new VerificationReport(
               new PointReport(point),
@@ -250,12 +270,17 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
    */
   void promoteStandby(String standbyName, boolean isPrimaryStopped, @Nullable ClientConfig config)
       throws IOException {
-    try (BackupRuntime runtime = new BackupRuntime(store)) {
-      Failover failover = new Failover(runtime.archive, standbyName, STALL_TIMEOUT);
+    try (BackupRuntime runtime = new BackupRuntime()) {
+      AsyncArchive archive = runtime.openArchive(store);
+      Failover failover = new Failover(runtime.loop, archive, standbyName, STALL_TIMEOUT);
       Supplier<Archiver> createArchiver =
           () ->
-              runtime.createArchiver(
-                  requireNonNull(config), new ProgressPrinter(/* printsPoints= */ false));
+              new Archiver(
+                  runtime.loop,
+                  runtime.connectToCluster(requireNonNull(config)),
+                  archive,
+                  /* backlogBytesPerSecond= */ Double.POSITIVE_INFINITY,
+                  new ProgressPrinter(/* printsPoints= */ false));
       Promotion promotion =
           runtime.runTask(
               () ->
@@ -291,7 +316,7 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
             new RocksDbStoreFactory(
                 disk.getRoot().resolve(DataDirectory.STATE_DIRECTORY),
                 RocksDbStoreFactory.DEFAULT_MEMORY_BYTES);
-        BackupRuntime runtime = new BackupRuntime(store)) {
+        BackupRuntime runtime = new BackupRuntime()) {
       var target =
           new NodeRestorer.Target(
               nodeId,
@@ -301,7 +326,7 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
               runtime.loop,
               runtime.workers,
               progress);
-      return runtime.runTask(() -> task.apply(runtime.archive, target));
+      return runtime.runTask(() -> task.apply(runtime.openArchive(store), target));
     }
   }
 

@@ -31,6 +31,8 @@ import software.amazon.awssdk.services.s3.model.S3Object;
  * conditional writes.
  */
 record S3Store(S3Client client, String bucket, String prefix) implements ObjectStore {
+  private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
+
   /** Takes the credentials, and any null argument, from the AWS SDK's usual sources. */
   static S3Store openStore(URI url, @Nullable URI endpoint, @Nullable String region)
       throws IOException {
@@ -76,15 +78,30 @@ record S3Store(S3Client client, String bucket, String prefix) implements ObjectS
 
   @Override
   public byte @Nullable [] getObject(String name) throws IOException {
+    return readBytes(name, /* range= */ null);
+  }
+
+  @Override
+  public byte @Nullable [] getRange(String name, int offset, int length) throws IOException {
+    return readBytes(name, "bytes=" + offset + "-" + (offset + length - 1));
+  }
+
+  private byte @Nullable [] readBytes(String name, @Nullable String range) throws IOException {
     return callStore(
             () -> {
               try {
                 return Optional.of(
                     client
-                        .getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name))
+                        .getObjectAsBytes(
+                            request -> request.bucket(bucket).key(prefix + name).range(range))
                         .asByteArrayUnsafe());
               } catch (NoSuchKeyException absent) {
                 return Optional.<byte[]>empty();
+              } catch (S3Exception failure) {
+                if (failure.statusCode() != HTTP_RANGE_NOT_SATISFIABLE) {
+                  throw failure;
+                }
+                return Optional.of(new byte[0]);
               }
             })
         .orElse(null);

@@ -1,5 +1,6 @@
 package io.verdict.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -81,6 +82,14 @@ record MinioServer(Process process, URI endpoint) implements AutoCloseable {
       throw failure;
     }
     return server;
+  }
+
+  void sendSignal(String name) throws IOException, InterruptedException {
+    assertThat(
+            new ProcessBuilder("sh", "-c", "kill -%s %d".formatted(name, process.pid()))
+                .start()
+                .waitFor())
+        .isZero();
   }
 
   List<String> getOptions() {

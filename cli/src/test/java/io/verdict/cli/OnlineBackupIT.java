@@ -17,6 +17,7 @@ import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictProducer;
 import io.verdict.server.backup.archive.Archive;
 import io.verdict.server.backup.archive.Catalog;
+import io.verdict.server.backup.archive.DirectoryStore;
 import io.verdict.server.backup.archive.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,6 +36,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -43,6 +45,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,19 +55,28 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The runbook of docs/backup.md, on real processes. */
 class OnlineBackupIT {
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
+  private static final String STANDBY_OPTION = "--standby=west";
   private static final List<String> TOPICS = List.of("orders", "stock");
   private static final TopicPartition PARTITION = new TopicPartition("orders", 0);
 
   @TempDir Path directory;
+  private final List<Process> startedProcesses = new ArrayList<>();
+
+  @AfterEach
+  void killProcesses() {
+    startedProcesses.forEach(process -> process.destroyForcibly().onExit().join());
+  }
 
   @Test
-  void restoresAPointOfADirectoryByTime() throws Exception {
+  void restoresAPointOfADirectoryByTimeAndThenPromotesAStandbyWithoutALoss() throws Exception {
     Path archive = directory.resolve("archive");
     String url = "--from=" + archive;
     try (TestCluster cluster = TestCluster.startCluster(1, 1)) {
       cluster.runClientCommand(
           "topic create orders --partitions 1 --replication-factor 1 --config retention.ms=123456789"
               .split(" "));
+      cluster.runClientCommand(
+          "acl", "add", "--principal=User:reader", "--operation=read", "--topic=orders");
       assertThat(runBackup("verify", url).error()).contains("no restore point");
       String keptHandle = readField(commitKey(cluster, "kept"), "handle");
       commitOffset(cluster, 1);
@@ -78,6 +90,8 @@ class OnlineBackupIT {
 
       assertThat(cluster.runClientCommand("health").output())
           .contains("The newest restore point is");
+      assertThat(cluster.runClientCommand("backup", "forget").exitCode()).isZero();
+      assertThat(cluster.runClientCommand("health").output()).doesNotContain("restore point");
       assertThat(runBackup("list", url).output())
           .contains(
               "Chain 1 has 2 restore points", readField(first, "time"), readField(second, "time"));
@@ -101,6 +115,7 @@ class OnlineBackupIT {
       assertThat(readField(commitKey(cluster, "kept"), "handle")).isEqualTo(keptHandle);
       assertThat(cluster.runClientCommand("topic", "describe", "orders").output())
           .contains("123456789");
+      assertThat(cluster.runClientCommand("acl", "list").output()).contains("User:reader");
       try (Admin admin = Admin.create(cluster.createClientProperties())) {
         assertThat(
                 admin
@@ -118,11 +133,8 @@ class OnlineBackupIT {
       assertThat(cluster.runClientCommand("audit").exitCode()).isZero();
       assertThat(cluster.runClientCommand("backup", "create", "--to=" + archive).error())
           .contains("restored or recovered", "another URL");
-      assertThat(
-              cluster
-                  .runClientCommand("backup", "create", "--to=" + directory.resolve("next"))
-                  .exitCode())
-          .isZero();
+
+      checkPlannedPromotion(cluster);
     }
   }
 
@@ -180,56 +192,25 @@ class OnlineBackupIT {
     }
   }
 
-  @Test
-  void promotesAStandbyWithoutALoss() throws Exception {
-    List<String> location = List.of("--to=" + directory.resolve("archive"), "--standby=west");
-    List<Process> followers = new ArrayList<>();
-    try (TestCluster cluster = TestCluster.startCluster(1, 1)) {
-      cluster.runClientCommand(
-          "topic create orders --partitions 1 --replication-factor 1".split(" "));
-      commitKey(cluster, "first");
-      cluster.runClientCommand("backup", "create", location.get(0));
-      for (int nodeId : List.of(1, 2)) {
-        followers.add(
-            startCommand(
-                location,
-                "follow",
-                "--node-id=" + nodeId,
-                "--data-dir=" + directory.resolve("standby" + nodeId)));
-      }
-      cluster.runClientCommand("backup", "create", location.get(0));
-      await()
-          .atMost(TIMEOUT)
-          .until(
-              () ->
-                  Files.readAllLines(directory.resolve("commands.log")).stream()
-                          .filter(line -> line.startsWith("Applied"))
-                          .count()
-                      == 2);
-      String handle = readField(commitKey(cluster, "last"), "handle");
+  private void checkPlannedPromotion(TestCluster cluster) throws Exception {
+    String url = "--to=" + directory.resolve("next");
+    assertThat(cluster.runClientCommand("backup", "create", url).exitCode()).isZero();
+    List<Process> followers = startFollowers(cluster, List.of(url));
+    assertThat(cluster.runClientCommand("backup", "promote", url, "--standby=east").error())
+        .contains("no majority");
+    waitForFollowers(followers);
+    String handle = readField(commitKey(cluster, "last"), "handle");
 
-      assertThat(
-              cluster
-                  .runClientCommand("backup", "promote", location.get(0), location.get(1))
-                  .output())
-          .contains("The primary is fenced", "Nothing is lost");
+    assertThat(cluster.runClientCommand("backup", "promote", url, STANDBY_OPTION).output())
+        .contains("The primary is fenced", "Nothing is lost");
 
-      assertThat(cluster.runClientCommand("health").output()).contains("Outage", "fenced");
-      cluster.processes().killCluster();
-      for (LocalNode node : cluster.processes().nodes()) {
-        assertThat(followers.get(node.config().nodeId() - 1).waitFor()).isZero();
-        MoreFiles.deleteRecursively(node.getDataDirectory());
-
-        Files.move(directory.resolve("standby" + node.config().nodeId()), node.getDataDirectory());
-      }
-      cluster.processes().startCluster();
-      assertThat(readField(commitKey(cluster, "last"), "handle")).isEqualTo(handle);
-      assertThat(readField(commitKey(cluster, "later"), "outcome")).isEqualTo("COMMITTED");
-      assertThat(readPositions(cluster, List.of("orders")).keySet())
-          .containsExactlyInAnyOrder("orders/first", "orders/last", "orders/later");
-    } finally {
-      followers.forEach(Process::destroyForcibly);
-    }
+    assertThat(cluster.runClientCommand("health").output()).contains("Outage", "fenced");
+    destroyCluster(cluster);
+    startStandby(cluster, followers);
+    assertThat(readField(commitKey(cluster, "last"), "handle")).isEqualTo(handle);
+    assertThat(readField(commitKey(cluster, "promoted"), "outcome")).isEqualTo("COMMITTED");
+    assertThat(readPositions(cluster, List.of("orders")).keySet())
+        .containsExactlyInAnyOrder("orders/kept", "orders/later", "orders/last", "orders/promoted");
   }
 
   @ParameterizedTest
@@ -246,6 +227,7 @@ class OnlineBackupIT {
         "create --to=archive --data-dir=data | not with --to",
         "promote --from=archive --standby=west | --confirm-primary-stopped if it is gone",
         "run --to=archive --interval=0 | --interval must be",
+        "run --to=archive --backlog-rate=0 | --backlog-rate must be",
         "run --to=archive --retention-days=-1 | --retention-days must be"
       })
   void namesTheCauseOfAnInvalidCommand(String arguments, String cause) {
@@ -257,16 +239,18 @@ class OnlineBackupIT {
 
   @Test
   @EnabledIfEnvironmentVariable(named = MinioServer.DIRECTORY_VARIABLE, matches = ".+")
-  void restoresFromS3AfterTheLossOfALoadedCluster() throws Exception {
+  void promotesAStandbyFromS3AfterTheLossOfALoadedCluster() throws Exception {
     try (MinioServer minio = MinioServer.startServer(directory);
         TestCluster cluster = TestCluster.startCluster(1, 3)) {
       checkStore(minio.openStore("contract/"));
+      checkStore(new DirectoryStore(directory.resolve("contract")));
       TOPICS.forEach(topic -> cluster.runClientCommand("topic", "create", topic, "--partitions=4"));
       List<String> location = new ArrayList<>(minio.getOptions());
       location.add("--to=s3://" + MinioServer.BUCKET + "/primary");
       Catalog catalog = new Catalog(new Archive(minio.openStore("primary/")));
       Map<String, Outcome> answers = new ConcurrentHashMap<>();
       Set<String> requiredKeys;
+      List<Process> followers;
 
       try (var producer =
           VerdictProducer.open(
@@ -292,29 +276,124 @@ class OnlineBackupIT {
         Process archiver = startArchiver(cluster, location);
         try {
           waitForPoints(catalog, archiver);
+          followers = startFollowers(cluster, location);
           archiver.destroyForcibly().waitFor();
           cluster.processes().getNode(4).killProcess();
           cluster.processes().getNode(1).killProcess();
           cluster.processes().getNode(1).startProcess();
           archiver = startArchiver(cluster, location);
+          waitForFollowers(followers);
+          followers.get(0).destroyForcibly().waitFor();
+          followers.set(0, startFollower(location, 1));
           waitForPoints(catalog, archiver);
-          requiredKeys =
-              Set.copyOf(Maps.filterValues(answers, Committed.class::isInstance).keySet());
+
+          minio.sendSignal("STOP");
+          waitForCommits(answers);
+          minio.sendSignal("CONT");
+          requiredKeys = listCommittedKeys(answers);
           waitForPoints(catalog, archiver);
-          int answerCount = answers.size();
-          await().atMost(TIMEOUT).until(() -> answers.size() > answerCount + 10);
-          cluster.processes().killCluster();
+
+          archiver.destroyForcibly().waitFor();
+          waitForCommits(answers);
+          destroyCluster(cluster);
         } finally {
           load.shutdownNow();
-          archiver.destroyForcibly().waitFor();
         }
         producer.close(Duration.ZERO);
       }
-      location.add("--time=" + Instant.now());
-      restoreCluster(cluster, location);
+      Process promotion =
+          startCommand(location, "promote", STANDBY_OPTION, "--confirm-primary-stopped");
+      Process restore =
+          startCommand(
+              location,
+              "restore",
+              "--time=" + Instant.now(),
+              "--node-id=2",
+              "--data-dir=" + directory.resolve("restored"));
+      checkSuccess(promotion);
+      checkSuccess(restore);
+      startStandby(cluster, followers);
 
+      assertThat(cluster.runClientCommand("health", "--wait=60").output())
+          .contains("Healthy", "verdict loss acknowledge");
       compareAnswers(cluster, answers, requiredKeys);
+      assertThat(
+              cluster
+                  .runClientCommand(
+                      "txn",
+                      "commit",
+                      "--key=new",
+                      "--key-created-at=" + Instant.now(),
+                      "--record=orders:new:value")
+                  .output())
+          .contains("COMMITTED");
     }
+  }
+
+  private static Set<String> listCommittedKeys(Map<String, Outcome> answers) {
+    return Set.copyOf(Maps.filterValues(answers, Committed.class::isInstance).keySet());
+  }
+
+  private static void waitForCommits(Map<String, Outcome> answers) {
+    int commitCount = listCommittedKeys(answers).size();
+    await().atMost(TIMEOUT).until(() -> listCommittedKeys(answers).size() > commitCount + 50);
+  }
+
+  private List<Process> startFollowers(TestCluster cluster, List<String> location)
+      throws IOException {
+    List<Process> followers = new ArrayList<>();
+    for (LocalNode node : cluster.processes().nodes()) {
+      followers.add(startFollower(location, node.config().nodeId()));
+    }
+    return followers;
+  }
+
+  private Process startFollower(List<String> location, int nodeId) throws IOException {
+    return startCommand(
+        location,
+        "follow",
+        STANDBY_OPTION,
+        "--node-id=" + nodeId,
+        "--data-dir=" + getStandbyDirectory(nodeId));
+  }
+
+  private Path getStandbyDirectory(int nodeId) {
+    return directory.resolve("standby" + nodeId);
+  }
+
+  /** A node registers before it marks its directory. */
+  private void waitForFollowers(List<Process> followers) {
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                IntStream.rangeClosed(1, followers.size())
+                    .allMatch(
+                        nodeId -> Files.exists(getStandbyDirectory(nodeId).resolve("restoring"))));
+  }
+
+  private static void destroyCluster(TestCluster cluster) throws IOException {
+    cluster.processes().killCluster();
+    for (LocalNode node : cluster.processes().nodes()) {
+      MoreFiles.deleteRecursively(node.getDataDirectory());
+    }
+  }
+
+  /** The standby takes the addresses of the destroyed {@code cluster}. */
+  private void startStandby(TestCluster cluster, List<Process> followers) throws Exception {
+    for (LocalNode node : cluster.processes().nodes()) {
+      int nodeId = node.config().nodeId();
+      checkSuccess(followers.get(nodeId - 1));
+      Files.move(getStandbyDirectory(nodeId), node.getDataDirectory());
+    }
+    cluster.processes().startCluster();
+  }
+
+  private void checkSuccess(Process process) throws Exception {
+    process.waitFor(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    assertThat(process.isAlive() ? -1 : process.exitValue())
+        .as(Files.readString(directory.resolve("commands.log")))
+        .isZero();
   }
 
   private static void checkStore(ObjectStore store) throws IOException {
@@ -322,6 +401,11 @@ class OnlineBackupIT {
     store.putIfAbsent("a/b/first", new byte[] {2});
     store.putIfAbsent("a/second", new byte[0]);
     assertThat(store.getObject("a/b/first")).containsExactly(1);
+    store.putIfAbsent("a/b/range", new byte[] {1, 2, 3, 4});
+    assertThat(store.getRange("a/b/range", 1, 2)).containsExactly(2, 3);
+    assertThat(store.getRange("a/b/range", 3, 2)).containsExactly(4);
+    assertThat(store.getRange("a/b/range", 4, 2)).isEmpty();
+    assertThat(store.getRange("a/b/absent", 0, 2)).isNull();
     assertThat(store.listDirectory("a")).containsExactly("b", "second");
     store.deleteDirectory("a/b");
     assertThat(store.getObject("a/b/first")).isNull();
@@ -337,7 +421,11 @@ class OnlineBackupIT {
             name ->
                 TOPICS.stream()
                     .allMatch(topic -> positions.containsKey(name.replaceFirst("\\w+", topic))));
-    try (VerdictAdmin admin = cluster.openAdmin()) {
+    assertThat(listCommittedKeys(answers)).anyMatch(key -> !positions.containsKey("orders/" + key));
+    try (VerdictAdmin admin = cluster.openAdmin();
+        var producer =
+            VerdictProducer.open(
+                cluster.createClientProperties(), new StringSerializer(), new StringSerializer())) {
       answers.forEach(
           (key, answer) -> {
             if (answer instanceof Committed committed && positions.containsKey("orders/" + key)) {
@@ -350,6 +438,11 @@ class OnlineBackupIT {
               assertThatThrownBy(() -> admin.resolveOutcome(committed.handle()))
                   .hasMessageContaining("OUTCOME_LOST");
               assertThatThrownBy(() -> admin.resolveKey(key)).hasMessageContaining("OUTCOME_LOST");
+              assertThat(
+                      producer
+                          .commitRecords(key, List.of(new ProducerRecord<>("orders", key, key)))
+                          .toString())
+                  .contains("OUTCOME_LOST");
             } else if (answer instanceof Aborted) {
               assertThat(positions).doesNotContainKey("orders/" + key);
             }
@@ -418,10 +511,9 @@ class OnlineBackupIT {
   }
 
   private void restoreCluster(TestCluster cluster, List<String> options) throws Exception {
-    cluster.processes().killCluster();
+    destroyCluster(cluster);
     List<Process> restores = new ArrayList<>();
     for (LocalNode node : cluster.processes().nodes()) {
-      MoreFiles.deleteRecursively(node.getDataDirectory());
       restores.add(
           startCommand(
               options,
@@ -430,9 +522,7 @@ class OnlineBackupIT {
               "--data-dir=" + node.getDataDirectory()));
     }
     for (Process restore : restores) {
-      assertThat(restore.waitFor())
-          .as(Files.readString(directory.resolve("commands.log")))
-          .isZero();
+      checkSuccess(restore);
     }
     cluster.processes().startCluster();
     assertThat(cluster.runClientCommand("health", "--wait=60").output())
@@ -460,7 +550,9 @@ class OnlineBackupIT {
                 ProcessBuilder.Redirect.appendTo(directory.resolve("commands.log").toFile()));
     builder.environment().keySet().removeIf(name -> name.startsWith("AWS_"));
     builder.environment().putAll(MinioServer.CLIENT_ENVIRONMENT);
-    return builder.start();
+    Process process = builder.start();
+    startedProcesses.add(process);
+    return process;
   }
 
   private static CommandResult runBackup(String... arguments) {

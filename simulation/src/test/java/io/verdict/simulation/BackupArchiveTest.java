@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
 import io.verdict.client.Committed;
 import io.verdict.client.ToolRequests;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.BackupMessage;
 import io.verdict.protocol.message.HealthMessage;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.security.Acl;
@@ -19,6 +21,7 @@ import io.verdict.server.backup.archive.Catalog;
 import io.verdict.server.backup.archive.GroupCopy;
 import io.verdict.server.backup.archive.Manifest;
 import io.verdict.server.backup.archive.Manifest.DataObject;
+import io.verdict.server.backup.archive.ObjectRange;
 import io.verdict.server.backup.archive.Piece;
 import io.verdict.server.backup.archive.PointId;
 import java.io.IOException;
@@ -29,9 +32,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -39,6 +44,8 @@ import org.junit.jupiter.api.Test;
  */
 class BackupArchiveTest extends BackupFixture {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+  private int writeCount;
 
   @Test
   void copiesOnlyNewEntriesAndRestoresEachPoint() throws IOException {
@@ -51,7 +58,11 @@ class BackupArchiveTest extends BackupFixture {
     Manifest secondPoint = archiver.createPoint();
 
     for (DataObject object : secondPoint.objects()) {
-      assertThat(catalog.archive().readPieces(secondPoint.id(), object))
+      assertThat(
+              catalog
+                  .archive()
+                  .readPieces(
+                      secondPoint.id(), ObjectRange.selectRanges(object, groupId -> true).get(0)))
           .allMatch(Piece.Entries.class::isInstance);
     }
     assertThat(catalog.findPoint(Catalog.getTime(secondPoint).minusMillis(1)).id())
@@ -134,6 +145,145 @@ class BackupArchiveTest extends BackupFixture {
   }
 
   @Test
+  void stoppedArchiverStaysOverdueAfterARestartUntilItIsForgotten() {
+    var unused = archiver.startRun(INTERVAL, null);
+    scenario.runFor(Duration.ofSeconds(35));
+    archiver.killProcess();
+    restartControllers();
+    assertThat(getBackupAge().isOverdue()).isFalse();
+    assertThat(getBackupAge().ageMillis()).isLessThan(20_000);
+    scenario.runFor(Duration.ofSeconds(62));
+    assertThat(getBackupAge().isOverdue()).isTrue();
+
+    cluster.controllers.get(1).killProcess();
+    assertThatThrownBy(() -> clients.waitFor(archiver.startForgetting()))
+        .hasMessageContaining("Node 1");
+    restartControllers();
+    clients.waitFor(archiver.startForgetting());
+
+    assertThat(getBackupAge()).isNull();
+    restartControllers();
+    assertThat(getBackupAge()).isNull();
+  }
+
+  private void restartControllers() {
+    cluster.controllers.forEach(SimulatedNode::losePower);
+    cluster.startNodes();
+    scenario.waitUntilReplicated();
+  }
+
+  /** Each of two outages outlasts the shards' logs. */
+  @Test
+  void copiesOnlyNewKeysAfterRetentionHasOvertakenAShard() {
+    List<String> keys = new ArrayList<>();
+    List<Long> keyBytes = new ArrayList<>();
+    Manifest point = null;
+    for (int keyCount : List.of(2_000, 200, 200)) {
+      for (int index = 0; index < keyCount; index++) {
+        keys.add(UUID.nameUUIDFromBytes(Ints.toByteArray(keys.size())).toString());
+        commitKey(TOPIC, Iterables.getLast(keys));
+      }
+      scenario.runFor(Duration.ofSeconds(40));
+      archiver.manifests.clear();
+      point = archiver.createPoint();
+      keyBytes.add(
+          archiver.manifests.stream()
+              .flatMap(manifest -> manifest.objects().stream())
+              .filter(DataObject::hasKeys)
+              .mapToLong(DataObject::getSizeBytes)
+              .sum());
+    }
+
+    assertThat(keyBytes.subList(1, 3))
+        .allSatisfy(sizeBytes -> assertThat(sizeBytes).isBetween(1L, keyBytes.get(0) / 3));
+    OutcomeClients restored = new OutcomeClients(startCopy(point));
+    assertThat(keys)
+        .allMatch(
+            key ->
+                restored.waitFor(restored.admin.lookupKeyAsync(key)).state() == KeyState.COMMITTED);
+  }
+
+  /** The writes during the copy are faster than the limit. */
+  @Test
+  void limitsTheRateOfTheBacklogButNotOfNewWrites() {
+    scenario.performOperation(Topics.createOperation("large", 1));
+    writeKilobytes("large", 400);
+    archiver.backlogBytesPerSecond = 50_000;
+    long startNanos = scenario.context.getNowNanos();
+
+    var unused = archiver.startRun(INTERVAL, null);
+    for (int second = 0; archiver.points.isEmpty(); second++) {
+      assertThat(second).isLessThan(30);
+      writeKilobytes("large", 80);
+      scenario.runFor(Duration.ofMillis(500));
+    }
+
+    assertThat(Duration.ofNanos(scenario.context.getNowNanos() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(8));
+    for (int second = 0; second < 4; second++) {
+      writeKilobytes("large", 200);
+      scenario.runFor(INTERVAL);
+      assertThat(getBackupAge().ageMillis()).isLessThan(3 * INTERVAL.toMillis());
+    }
+  }
+
+  /**
+   * Each round's object of the one leader holds a large write, and a small one of another topic.
+   */
+  @Test
+  void readsOnlyTheNeededGroupsAndEachManifestOfALongChainOnce() {
+    scenario.performOperation(Topics.createOperation("large", 1));
+    scenario.performOperation(Topics.createOperation("small", 3));
+    var unused = archiver.startRun(Duration.ofMillis(100), null);
+    for (int round = 0; round < 25; round++) {
+      writeKilobytes("large", 100);
+      for (int index = 0; index < 3; index++) {
+        clients.waitFor(
+            producer.commitRecordsAsync(
+                "write-" + writeCount++,
+                List.of(new ProducerRecord<>("small", index, "key", "value"))));
+      }
+      scenario.runFor(Duration.ofSeconds(1));
+    }
+    archiver.killProcess();
+    Manifest point = getLastPoint();
+    store.readCounts.clear();
+
+    RestoredBackup.readGroups(
+        scenario, store, point, cluster.getMetadata().getTopic("small").groupIds());
+
+    assertThat(store.rangeBytes).isBetween(1L, point.totals().sizeBytes() / 20);
+    assertThat(point.id().number()).isGreaterThan(100);
+    assertThat(store.readCounts.stream().filter(name -> name.endsWith(".manifest")).count())
+        .isLessThan(point.id().number() + 20);
+  }
+
+  private void writeKilobytes(String topic, int kilobyteCount) {
+    List<ProducerRecord<String, String>> records =
+        Collections.nCopies(kilobyteCount, new ProducerRecord<>(topic, "v".repeat(1_000)));
+    assertThat(clients.waitFor(producer.commitRecordsAsync("write-" + writeCount++, records)))
+        .isInstanceOf(Committed.class);
+  }
+
+  /** The creation's uploads are slower than the other archiver's rounds. */
+  @Test
+  void creationTakesALaterPointOfAFasterArchiver() {
+    var unused =
+        new SimulatedArchiver(scenario.context, cluster, store, "other")
+            .startRun(Duration.ofMillis(100), null);
+    scenario.runFor(Duration.ofSeconds(3));
+    commitKey(TOPIC, "kept");
+    scenario.simulation.setInterceptor(
+        (source, target, message) ->
+            message instanceof BackupMessage.Cut && target.startsWith("archiver")
+                ? Duration.ofSeconds(1).toNanos()
+                : 0);
+
+    assertThat(readRecords(startCopy(archiver.createPoint()), TOPIC).values())
+        .containsExactly("kept");
+  }
+
+  @Test
   void continuesAfterManifestsWhoseResponsesAreLost() throws IOException {
     commitKey(TOPIC, "kept");
     store.failsAfterWrite = name -> name.endsWith(".manifest");
@@ -189,6 +339,23 @@ class BackupArchiveTest extends BackupFixture {
             () -> RestoredBackup.restoreNode(scenario, store, expired, cluster.nodes.get(0)))
         .hasMessageContaining("have expired");
     assertThat(readRecords(startCopy(catalog.findPoint(Instant.MAX)), TOPIC)).hasSize(36);
+  }
+
+  @Test
+  void restoreNamesTheExpiryOfItsChainWhileItReads() {
+    commitKey(TOPIC, "kept");
+    Manifest point = archiver.createPoint();
+    store.beforeRangeRead =
+        () -> {
+          if (store.rangeBytes > 0) {
+            store.objects.put("expired/000001", new byte[0]);
+            store.deleteDirectory("chains/000001");
+          }
+        };
+
+    assertThatThrownBy(
+            () -> RestoredBackup.restoreNode(scenario, store, point, cluster.nodes.get(0)))
+        .hasMessageContaining("have expired");
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.AuditMessage;
 import io.verdict.protocol.message.BackupMessage.GetLogEnds;
 import io.verdict.protocol.message.BackupMessage.HoldShard;
+import io.verdict.protocol.message.BackupMessage.ReadHead;
 import io.verdict.protocol.message.BackupMessage.ReadKeys;
 import io.verdict.protocol.message.BackupMessage.Refusal;
 import io.verdict.protocol.message.BackupMessage.ReleaseShard;
@@ -296,6 +297,45 @@ class BackupRaceTest extends BackupFixture {
                 }));
 
     assertThat(readRecords(restored, Topics.COMPACTED)).isEqualTo(Map.of(0L, "kept"));
+  }
+
+  /**
+   * The pass moves the record beyond the cut, and deletes the segment that precedes the snapshot.
+   */
+  @Test
+  void keepsARecordThatIsCompactedBetweenTheCutAndTheCopyOfItsSnapshot() {
+    scenario.performOperation(Topics.createOperation("moved", 1));
+    scenario.performOperation(
+        new AdminOperation.ConfigureTopic(
+            "moved",
+            Map.of(
+                "cleanup.policy",
+                "compact",
+                "min.cleanable.dirty.ratio",
+                "0",
+                "min.compaction.lag.ms",
+                "4000",
+                "segment.ms",
+                "4000"),
+            List.of()));
+    commitKey("moved", "value");
+    scenario.runFor(Duration.ofSeconds(3));
+    int groupId = getGroupId(scenario, "moved");
+    long baseIndex = getLeader(scenario, "moved").getReplica().getLogReader().getBaseIndex();
+    AtomicBoolean hasDelayedRead = new AtomicBoolean();
+    scenario.simulation.setInterceptor(
+        (source, target, message) ->
+            message instanceof ReadHead read
+                    && read.groupId() == groupId
+                    && !hasDelayedRead.getAndSet(true)
+                ? Duration.ofSeconds(4).toNanos()
+                : 0);
+
+    Manifest point = archiver.createPoint();
+
+    assertThat(point.groups())
+        .anyMatch(copy -> copy.groupId() == groupId && copy.headIndex() > baseIndex);
+    assertThat(readRecords(startCopy(point), "moved").values()).containsExactly("value");
   }
 
   @Test

@@ -1,7 +1,10 @@
 package io.verdict.simulation;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.verdict.server.backup.archive.ObjectStore;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -12,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** An object store on the heap, whose calls a test can make fail. */
 final class MemoryArchiveStore implements ObjectStore {
   final NavigableMap<String, byte[]> objects = new TreeMap<>();
+  final Multiset<String> readCounts = HashMultiset.create();
+  long rangeBytes;
+  Runnable beforeRangeRead = () -> {};
 
   /** Selects the writes that fail without an effect, by name. */
   Predicate<String> failsBeforeWrite = name -> false;
@@ -32,7 +38,20 @@ final class MemoryArchiveStore implements ObjectStore {
 
   @Override
   public byte @Nullable [] getObject(String name) {
+    readCounts.add(name);
     return objects.get(name);
+  }
+
+  @Override
+  public byte @Nullable [] getRange(String name, int offset, int length) {
+    beforeRangeRead.run();
+    byte[] contents = getObject(name);
+    if (contents == null) {
+      return null;
+    }
+    rangeBytes += length;
+    return Arrays.copyOfRange(
+        contents, Math.min(offset, contents.length), Math.min(offset + length, contents.length));
   }
 
   @Override

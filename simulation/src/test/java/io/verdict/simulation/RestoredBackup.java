@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
 import io.verdict.server.backup.archive.AsyncArchive;
 import io.verdict.server.backup.archive.ChainReader;
 import io.verdict.server.backup.archive.Manifest;
@@ -92,6 +94,17 @@ final class RestoredBackup {
         scenario,
         process ->
             ChainReader.readAllGroups(createArchive(process, store), point)
+                .readPieces(piece -> Steps.completeNow()));
+  }
+
+  static void readGroups(Scenario scenario, ObjectStore store, Manifest point, int[] groupIds) {
+    runProcess(
+        scenario,
+        process ->
+            new ChainReader(
+                    createArchive(process, store),
+                    point,
+                    Maps.toMap(Ints.asList(groupIds), groupId -> -1L))
                 .readPieces(piece -> Steps.completeNow()));
   }
 

@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** The process of {@code verdict backup run} or {@code create}. */
 final class SimulatedArchiver implements Archiver.Listener {
   final List<Point> points = new ArrayList<>();
+  final List<Manifest> manifests = new ArrayList<>();
   final List<String> failures = new ArrayList<>();
+  double backlogBytesPerSecond = Archiver.DEFAULT_BACKLOG_MB_PER_SECOND * 1e6;
   private final RunContext context;
   private final SimulatedCluster cluster;
   private final ObjectStore store;
@@ -52,11 +54,21 @@ final class SimulatedArchiver implements Archiver.Listener {
         archiver -> {
           Failover failover =
               new Failover(
+                  process.getLoops().get(0),
                   RestoredBackup.createArchive(process, store),
                   standbyName,
                   Duration.ofSeconds(20));
           return isPlanned ? failover.promoteAsPlanned(archiver) : failover.promoteWithoutPrimary();
         });
+  }
+
+  CompletableFuture<Void> startForgetting() {
+    return startProcess(unused -> connectToCluster(process.getLoops().get(0)).forgetPoint());
+  }
+
+  private SourceCluster connectToCluster(EventLoop loop) {
+    return new SourceCluster(
+        loop, cluster.nodes.stream().map(node -> node.config.listener()).toList());
   }
 
   Manifest createPoint() {
@@ -88,10 +100,9 @@ final class SimulatedArchiver implements Archiver.Listener {
                 action.apply(
                     new Archiver(
                         loop,
-                        new SourceCluster(
-                            loop,
-                            cluster.nodes.stream().map(node -> node.config.listener()).toList()),
+                        connectToCluster(loop),
                         new AsyncArchive(loop, started, store),
+                        backlogBytesPerSecond,
                         this)),
             loop);
   }
@@ -99,6 +110,7 @@ final class SimulatedArchiver implements Archiver.Listener {
   @Override
   public void onProgress(Archiver.Progress progress) {
     context.writeTrace("%s has written %s", host, progress.manifest().id());
+    manifests.add(progress.manifest());
     if (progress.manifest().isRestorable()) {
       points.add(new Point(progress.manifest(), lastRoundNanos));
     }

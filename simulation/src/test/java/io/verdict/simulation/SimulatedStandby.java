@@ -3,6 +3,7 @@ package io.verdict.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Throwables;
+import com.google.common.reflect.Reflection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.backup.archive.Manifest;
 import io.verdict.server.backup.archive.ObjectStore;
@@ -15,6 +16,8 @@ import io.verdict.server.identity.RestoreInProgress;
 import io.verdict.testkit.simulator.SimulatedDisk;
 import io.verdict.testkit.simulator.SimulatedKeyValueStores;
 import io.verdict.testkit.simulator.SimulatedProcess;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,9 +28,14 @@ import java.util.concurrent.CompletableFuture;
  */
 final class SimulatedStandby {
   final Map<Integer, Follower> followers = new TreeMap<>();
+
+  /** Without it, the nodes' reads of data objects fail. */
+  boolean readsData = true;
+
   private final RunContext context;
   private final SimulatedCluster primary;
   private final ObjectStore store;
+  private final ObjectStore operatorStore;
   private final String name;
 
   final class Follower implements StandbyNode.Listener {
@@ -54,7 +62,20 @@ final class SimulatedStandby {
   SimulatedStandby(RunContext context, SimulatedCluster primary, ObjectStore store, String name) {
     this.context = context;
     this.primary = primary;
-    this.store = store;
+    this.store =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) -> {
+              if (!readsData && method.getName().equals("getRange")) {
+                throw new IOException("The request was lost");
+              }
+              try {
+                return method.invoke(store, arguments);
+              } catch (InvocationTargetException failure) {
+                throw failure.getCause();
+              }
+            });
+    operatorStore = store;
     this.name = name;
     primary.nodes.forEach(node -> followers.put(node.getNodeId(), new Follower()));
   }
@@ -111,7 +132,8 @@ final class SimulatedStandby {
 
   Promotion promoteStandby(boolean isPlanned) {
     CompletableFuture<Promotion> promotion =
-        new SimulatedArchiver(context, primary, store, "operator").startPromotion(name, isPlanned);
+        new SimulatedArchiver(context, primary, operatorStore, "operator")
+            .startPromotion(name, isPlanned);
     context.waitUntil("the promotion is stored", Duration.ofMinutes(1), promotion::isDone);
     return promotion.join();
   }

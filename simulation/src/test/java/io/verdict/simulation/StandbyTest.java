@@ -28,6 +28,9 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The promotion of a standby, and the fence of its primary. */
 class StandbyTest extends BackupFixture {
@@ -219,6 +222,88 @@ class StandbyTest extends BackupFixture {
     assertThat(archiverRun).isNotDone();
   }
 
+  @ParameterizedTest(name = "isPlanned={0}")
+  @ValueSource(booleans = {true, false})
+  void refusesAStoppedStandbyBeforeItFencesThePrimary(boolean isPlanned) {
+    cluster.controllers.subList(0, 2).forEach(standby::crashNode);
+
+    assertThatThrownBy(() -> standby.promoteStandby(isPlanned))
+        .hasMessageContaining("is stopped or behind");
+
+    commitKey(TOPIC, "later");
+    assertThat(archiverRun).isNotDone();
+    standby.startNodes();
+    assertThat(standby.promoteStandby(/* isPlanned= */ true).isLossless()).isTrue();
+    assertThat(readRecords(standby.startCluster(), TOPIC).values())
+        .containsExactly("kept", "later");
+  }
+
+  /** Its nodes run, and can read everything except the data. */
+  @Test
+  void refusesAStandbyThatIsBehindBeforeItFencesThePrimary() {
+    standby.readsData = false;
+    commitKey(TOPIC, "unread");
+
+    assertThatThrownBy(() -> standby.promoteStandby(/* isPlanned= */ true))
+        .hasMessageContaining("is stopped or behind");
+
+    commitKey(TOPIC, "later");
+  }
+
+  @Test
+  void promotesAStandbyWithAStoppedMinority() {
+    standby.crashNode(cluster.controllers.get(0));
+    standby.crashNode(cluster.brokers.get(0));
+
+    assertThat(standby.promoteStandby(/* isPlanned= */ true).isLossless()).isTrue();
+    assertThat(standby.promoteStandby(/* isPlanned= */ true).isLossless()).isTrue();
+  }
+
+  @Test
+  void plannedPromotionOutlastsAShortOutageOfTheStoreAfterTheFence() {
+    long[] outageEndNanos = {0};
+    store.failsBeforeWrite =
+        name -> {
+          if (name.equals("promotion") && outageEndNanos[0] == 0) {
+            outageEndNanos[0] = scenario.context.getNowNanos() + Duration.ofSeconds(10).toNanos();
+          }
+          return scenario.context.getNowNanos() < outageEndNanos[0];
+        };
+
+    assertThat(standby.promoteStandby(/* isPlanned= */ true).isLossless()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "store-outage-after-fence: lifting the fence would race with a paused promotion",
+      withExceptions = AssertionError.class)
+  void primaryCommitsIfTheStoreFailsAfterTheFence() {
+    store.failsBeforeWrite = name -> cluster.getMetadata().isFenced();
+    assertThatThrownBy(() -> standby.promoteStandby(/* isPlanned= */ true));
+
+    assertThat(clients.commitKey(producer, "later", null)).isInstanceOf(Committed.class);
+  }
+
+  /** The standby has the keys up to the archiver's pause, and the shards delete their logs. */
+  @Test
+  void followsAShardThatRetentionHasOvertaken() {
+    archiver.getProcess().pause();
+    List<String> keys = IntStream.range(0, 300).mapToObj(index -> "key-" + index).toList();
+    List<TransactionHandle> handles = keys.stream().map(key -> commitKey(TOPIC, key)).toList();
+    scenario.runFor(Duration.ofSeconds(40));
+    archiver.getProcess().resume();
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(Iterables.getLast(archiver.points).manifest().groups())
+        .anyMatch(copy -> copy.keyBase() != null);
+
+    standby.promoteStandby(/* isPlanned= */ true);
+    standby.waitForPromotion();
+    standby.replaceCluster(scenario);
+
+    assertThat(commitKey(TOPIC, "kept")).isEqualTo(kept);
+    assertThat(keys.stream().map(key -> commitKey(TOPIC, key))).isEqualTo(handles);
+  }
+
   /** Its cluster would not declare the loss of what the first standby has answered since. */
   @Test
   void refusesToFillADirectoryAfterThePromotion() {
@@ -240,7 +325,7 @@ class StandbyTest extends BackupFixture {
     commitKey(TOPIC, "last");
     store.failsBeforeWrite = name -> name.equals("promotion");
     assertThatThrownBy(() -> standby.promoteStandby(/* isPlanned= */ true))
-        .hasMessageContaining("was lost");
+        .hasMessageContainingAll("The primary is fenced", "Repeat this command", "was lost");
     store.failsBeforeWrite = name -> false;
 
     assertThat(standby.promoteStandby(/* isPlanned= */ true).isLossless()).isTrue();

@@ -48,8 +48,16 @@ public sealed interface BackupMessage extends Message {
    * @param baseIndex the state at {@code lowerIndex} needs no entry up to this index
    * @param lowerIndex the entries up to it depend on no decision outside the cut
    * @param upperIndex the entries up to it have all records of the commits inside the cut
+   * @param logTimeMillis for a shard, a log time no later than that of {@code upperIndex};
+   *     otherwise 0
    */
-  record GroupCut(int groupId, int nodeId, long baseIndex, long lowerIndex, long upperIndex) {}
+  record GroupCut(
+      int groupId,
+      int nodeId,
+      long baseIndex,
+      long lowerIndex,
+      long upperIndex,
+      long logTimeMillis) {}
 
   /**
    * Makes a shard's leader postpone its appends, until {@link ReleaseShard} or the timeout. With a
@@ -73,7 +81,8 @@ public sealed interface BackupMessage extends Message {
    * @param lossId the id of the shard's last loss, or 0
    */
   @Tag(7)
-  record ShardReleased(long requestId, long baseIndex, long index, long lossId, boolean isSealed)
+  record ShardReleased(
+      long requestId, long baseIndex, long index, long logTimeMillis, long lossId, boolean isSealed)
       implements Response, NodeOnly {}
 
   /**
@@ -148,12 +157,20 @@ public sealed interface BackupMessage extends Message {
   /**
    * Asks a replica of a shard that has applied {@code minIndex} for records of its key store.
    *
+   * @param knownIndex the scan omits the keys that committed up to this index
+   * @param knownLogTimeMillis a log time no later than that of {@code knownIndex}
    * @param cursor empty at the start
    * @param sourceIncarnationId the run that returned {@code cursor}
    */
   @Tag(14)
   record ReadKeys(
-      long requestId, int groupId, long minIndex, byte[] cursor, long sourceIncarnationId)
+      long requestId,
+      int groupId,
+      long minIndex,
+      long knownIndex,
+      long knownLogTimeMillis,
+      byte[] cursor,
+      long sourceIncarnationId)
       implements BackupMessage {}
 
   /**
@@ -186,4 +203,12 @@ public sealed interface BackupMessage extends Message {
   /** Answers {@link FenceCluster}. */
   @Tag(18)
   record ClusterFenced(long requestId) implements Response {}
+
+  /** Makes a controller forget the reported restore point, so that it is never overdue. */
+  @Tag(19)
+  record ForgetPoint(long requestId) implements BackupMessage {}
+
+  /** Answers {@link ForgetPoint}, once that is durable. */
+  @Tag(20)
+  record PointForgotten(long requestId) implements Response {}
 }

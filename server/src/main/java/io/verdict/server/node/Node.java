@@ -84,6 +84,7 @@ public final class Node {
   private final List<GenerationFence> fences;
   private final Map<Integer, StateRecord.SettleTransactions> restoreSettlements;
   private final LeadershipRegistry leaderships;
+  private final PointTracker.Point storedBackupPoint;
   private final NodeMemory memory;
   private final BrokerNode brokerNode;
   private final KafkaNode kafkaNode;
@@ -125,6 +126,7 @@ public final class Node {
             .limit(loops.size())
             .toList();
     restoreSettlements = RestoreSettlements.readSettlements(environment.disk());
+    storedBackupPoint = PointTracker.readPoint(environment.disk());
     memory = new NodeMemory(components.memory());
     brokerNode = new BrokerNode(loops.size(), components.broker(), memory, environment.workers());
     kafkaNode = new KafkaNode(loops.size(), memory);
@@ -315,7 +317,7 @@ public final class Node {
             logStore,
             foreignNodes,
             environment.network()::getCertificateStatus,
-            new PointTracker(context))
+            new PointTracker(context, environment.disk(), identityWorker, storedBackupPoint))
         .registerHandlers();
     RaftHost raft = new RaftHost(context, logStore, rollbackDetector, components.raft());
 

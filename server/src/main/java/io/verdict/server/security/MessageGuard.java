@@ -272,6 +272,7 @@ public final class MessageGuard {
             BackupMessage.ReadHead.class,
             BackupMessage.ReadKeys.class,
             BackupMessage.ReportPoint.class,
+            BackupMessage.ForgetPoint.class,
             BackupMessage.FenceCluster.class)) {
       addRule(
           type,

@@ -30,6 +30,7 @@ class MessageGuardTest {
             "HeadPart",
             "KeyPage",
             "LogPages",
+            "PointForgotten",
             "Refusal",
             "ClientTraffic",
             "DecisionStates",

@@ -1,9 +1,11 @@
 package io.verdict.server.backup.archive;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.verdict.protocol.codec.Codec;
 import io.verdict.server.backup.archive.Manifest.DataObject;
+import io.verdict.server.backup.archive.Manifest.Section;
 import io.verdict.server.identity.RecordFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,8 +13,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +40,8 @@ public record Archive(ObjectStore store) {
   private static final String MANIFEST_SUFFIX = ".manifest";
   private static final int MANIFESTS_PER_DIRECTORY = 1_000;
 
-  /** A data object. Its name reveals an object that was stored in another's place. */
-  record Contents(String name, List<Piece> pieces) {}
+  /** A section of a data object. Its id reveals an object that was stored in another's place. */
+  record Contents(long objectId, List<Piece> pieces) {}
 
   /** Returns the chains that have not expired, in ascending order. */
   public List<Integer> listChains() throws IOException {
@@ -62,7 +67,7 @@ public record Archive(ObjectStore store) {
   }
 
   public Manifest readManifest(PointId id) throws IOException {
-    return checkId(id, readObject(id, getManifestPath(id), MANIFEST_FORMAT));
+    return checkPresence(id, getManifestPath(id), findManifest(id));
   }
 
   /** Returns null if the chain ends before {@code id}. */
@@ -70,7 +75,8 @@ public record Archive(ObjectStore store) {
     byte[] contents = store.getObject(getManifestPath(id));
     return contents == null
         ? null
-        : checkId(id, decodeObject(getManifestPath(id), contents, MANIFEST_FORMAT));
+        : checkId(
+            id, decodeObject(getManifestPath(id), ByteBuffer.wrap(contents), MANIFEST_FORMAT));
   }
 
   private static Manifest checkId(PointId id, Manifest manifest) throws IOException {
@@ -98,55 +104,56 @@ public record Archive(ObjectStore store) {
    * be repeated after a failure.
    */
   public DataObject writePieces(PointId id, long uniqueId, List<Piece> pieces) throws IOException {
-    String name = String.format(Locale.ROOT, "%012d-%016x.data", id.number(), uniqueId);
-    byte[] contents = DATA_FORMAT.encodeRecord(new Contents(name, pieces));
-    store.putIfAbsent(getDirectory(id) + "/" + name, contents);
-    return new DataObject(
-        name,
-        contents.length,
-        pieces.get(0) instanceof Piece.Keys,
-        pieces.stream().map(Piece::groupId).distinct().toList());
+    Map<Integer, List<Piece>> piecesByGroupId =
+        pieces.stream()
+            .collect(Collectors.groupingBy(Piece::groupId, TreeMap::new, Collectors.toList()));
+    List<Section> sections = new ArrayList<>();
+    List<byte[]> encodedSections = new ArrayList<>();
+    piecesByGroupId.forEach(
+        (groupId, groupPieces) -> {
+          byte[] encoded = DATA_FORMAT.encodeRecord(new Contents(uniqueId, groupPieces));
+          sections.add(new Section(groupId, encoded.length));
+          encodedSections.add(encoded);
+        });
+    store.putIfAbsent(
+        getDataPath(id, uniqueId), Bytes.concat(encodedSections.toArray(byte[][]::new)));
+    return new DataObject(uniqueId, pieces.get(0) instanceof Piece.Keys, sections);
   }
 
-  public List<Piece> readPieces(PointId id, DataObject object) throws IOException {
-    String path = getDirectory(id) + "/" + object.name();
-    Contents contents = readObject(id, path, DATA_FORMAT);
-    if (!contents.name().equals(object.name())) {
-      throw new ArchiveException(
-          "The backup is damaged: %s is the object %s".formatted(path, contents.name()));
+  /** Reads a range of an object of the manifest {@code id}, with one request. */
+  public List<Piece> readPieces(PointId id, ObjectRange range) throws IOException {
+    String path = getDataPath(id, range.objectId());
+    byte[] bytes =
+        checkPresence(id, path, store.getRange(path, range.getOffset(), range.getLength()));
+    if (bytes.length < range.getLength()) {
+      throw new ArchiveException("The backup is damaged: %s is truncated".formatted(path));
     }
-    return contents.pieces();
+    List<Piece> pieces = new ArrayList<>();
+    for (ObjectRange.Slice slice : range.slices()) {
+      ByteBuffer section =
+          ByteBuffer.wrap(bytes).slice(slice.offset() - range.getOffset(), slice.length());
+      Contents contents = decodeObject(path, section, DATA_FORMAT);
+      if (contents.objectId() != range.objectId()) {
+        throw new ArchiveException(
+            "The backup is damaged: %s is the object %016x".formatted(path, contents.objectId()));
+      }
+      pieces.addAll(contents.pieces());
+    }
+    return pieces;
   }
 
   public Optional<Promotion> findPromotion() throws IOException {
     byte[] contents = store.getObject(PROMOTION_FORMAT.path());
     return contents == null
         ? Optional.empty()
-        : Optional.of(decodeObject(PROMOTION_FORMAT.path(), contents, PROMOTION_FORMAT));
+        : Optional.of(
+            decodeObject(PROMOTION_FORMAT.path(), ByteBuffer.wrap(contents), PROMOTION_FORMAT));
   }
 
   /** Returns the first promotion that was written. */
   Promotion writePromotion(Promotion promotion) throws IOException {
     store.putIfAbsent(PROMOTION_FORMAT.path(), PROMOTION_FORMAT.encodeRecord(promotion));
     return findPromotion().orElseThrow();
-  }
-
-  public void registerStandbyNode(String standbyName, int nodeId) throws IOException {
-    store.putIfAbsent(getStandbyDirectory(standbyName) + "/" + formatNumber(nodeId), new byte[0]);
-  }
-
-  /** Returns the nodes that have ever followed for {@code standbyName}. */
-  public List<Integer> listStandbyNodes(String standbyName) throws IOException {
-    return listNumbers(getStandbyDirectory(standbyName));
-  }
-
-  private static String getStandbyDirectory(String standbyName) {
-    if (!standbyName.matches("[a-z0-9][a-z0-9-]{0,62}")) {
-      throw new IllegalArgumentException(
-          "The name of a standby has 1 to 63 lowercase letters, digits and hyphens, unlike '%s'"
-              .formatted(standbyName));
-    }
-    return "standbys/" + standbyName;
   }
 
   public void expireChain(int chain) throws IOException {
@@ -161,8 +168,7 @@ public record Archive(ObjectStore store) {
     }
   }
 
-  private <T> T readObject(PointId id, String path, RecordFile<T> format) throws IOException {
-    byte[] contents = store.getObject(path);
+  private <T> T checkPresence(PointId id, String path, @Nullable T contents) throws IOException {
     if (contents == null) {
       throw new ArchiveException(
           listNumbers(EXPIRED).contains(id.chain())
@@ -170,12 +176,12 @@ public record Archive(ObjectStore store) {
               : "The backup is incomplete: %s is missing".formatted(path));
     }
 
-    return decodeObject(path, contents, format);
+    return contents;
   }
 
-  private static <T> T decodeObject(String path, byte[] contents, RecordFile<T> format)
+  private static <T> T decodeObject(String path, ByteBuffer contents, RecordFile<T> format)
       throws IOException {
-    T value = format.withPath(path).decodeRecord(ByteBuffer.wrap(contents));
+    T value = format.withPath(path).decodeRecord(contents);
     if (value == null) {
       throw new ArchiveException(
           "The backup is damaged: %s does not match its checksum".formatted(path));
@@ -183,12 +189,17 @@ public record Archive(ObjectStore store) {
     return value;
   }
 
-  private List<Integer> listNumbers(String directory) throws IOException {
+  List<Integer> listNumbers(String directory) throws IOException {
     return store.listDirectory(directory).stream()
         .filter(name -> name.matches("\\d{6,10}") && Ints.tryParse(name) != null)
         .map(Integer::valueOf)
         .sorted()
         .toList();
+  }
+
+  private static String getDataPath(PointId id, long objectId) {
+    return String.format(
+        Locale.ROOT, "%s/%012d-%016x.data", getDirectory(id), id.number(), objectId);
   }
 
   private static String getManifestPath(PointId id) {
@@ -205,7 +216,7 @@ public record Archive(ObjectStore store) {
     return CHAINS + "/" + formatNumber(chain);
   }
 
-  private static String formatNumber(long number) {
+  static String formatNumber(long number) {
     return String.format(Locale.ROOT, "%06d", number);
   }
 }

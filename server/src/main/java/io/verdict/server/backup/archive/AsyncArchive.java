@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  * Gives an event loop access to an archive, through a pool of workers. It is confined to that loop.
  */
 public final class AsyncArchive {
-  private static final int WORKER_COUNT = 8;
+  private static final int WORKER_COUNT = 16;
 
   private final EventLoop loop;
   private final Archive archive;

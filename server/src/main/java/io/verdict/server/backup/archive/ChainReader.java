@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
  * event loop.
  */
 public final class ChainReader {
-  private static final int PREFETCHED_OBJECT_COUNT = 6;
+  private static final int PREFETCHED_MANIFEST_COUNT = 8;
+  private static final int PREFETCHED_RANGE_COUNT = 32;
+  private static final int PREFETCHED_BYTES = 40 << 20;
 
   private final AsyncArchive archive;
   private final Manifest point;
@@ -35,6 +37,7 @@ public final class ChainReader {
   private final Map<Integer, Long> endIndexesByGroupId = new HashMap<>();
   private final Set<Integer> unscannedGroupIds = new HashSet<>();
   private long readBytes;
+  private @Nullable ChainReader baseReader;
 
   /**
    * Reads, for each group in {@code knownIndexes}, what follows its index. With -1, or another
@@ -63,25 +66,28 @@ public final class ChainReader {
   }
 
   public long getReadBytes() {
-    return readBytes;
+    return readBytes + (baseReader == null ? 0 : baseReader.getReadBytes());
   }
 
   /**
-   * Gives {@code consumer} one piece at a time: first the keys of all shards, and then each group's
-   * head and entries in order.
+   * Gives {@code consumer} one piece at a time: first the earlier copies on which shards build,
+   * then the keys of all shards, and then each group's head and entries in order.
    */
   public CompletableFuture<Void> readPieces(Function<Piece, CompletableFuture<?>> consumer) {
     if (copiesByGroupId.isEmpty()) {
       return Steps.completeNow();
     }
 
-    return archive
-        .submitCall(
-            blocking ->
-                new Catalog(blocking)
-                    .findFirstManifest(
-                        point,
-                        manifest -> manifest.groups().stream().anyMatch(this::hasNeededPieces)))
+    return readBases(consumer)
+        .thenCompose(
+            unused ->
+                archive.submitCall(
+                    blocking ->
+                        new Catalog(blocking)
+                            .findFirstManifest(
+                                point,
+                                manifest ->
+                                    manifest.groups().stream().anyMatch(this::hasNeededPieces))))
         .thenCompose(
             first ->
                 readObjects(
@@ -102,6 +108,30 @@ public final class ChainReader {
                         copy ->
                             checkContinuity(
                                 getEndIndex(copy.groupId()) == copy.endIndex(), copy.groupId())));
+  }
+
+  private CompletableFuture<Void> readBases(Function<Piece, CompletableFuture<?>> consumer) {
+    Map<Long, Map<Integer, Long>> knownIndexesByNumber = new TreeMap<>();
+    for (GroupCopy copy : copiesByGroupId.values()) {
+      GroupCopy.KeyBase base = copy.keyBase();
+      if (base != null && getEndIndex(copy.groupId()) < base.index()) {
+        knownIndexesByNumber
+            .computeIfAbsent(base.manifestNumber(), unused -> new TreeMap<>())
+            .put(copy.groupId(), getEndIndex(copy.groupId()));
+      }
+    }
+    return Steps.runForEach(
+        knownIndexesByNumber.entrySet(),
+        1,
+        base ->
+            archive
+                .submitCall(blocking -> blocking.readManifest(point.id().withNumber(base.getKey())))
+                .thenCompose(
+                    manifest -> {
+                      readBytes = getReadBytes();
+                      baseReader = new ChainReader(archive, manifest, base.getValue());
+                      return baseReader.readPieces(consumer);
+                    }));
   }
 
   /**
@@ -194,9 +224,13 @@ public final class ChainReader {
   private final class ObjectQueue {
     private final boolean hasKeys;
     private final Queue<CompletableFuture<Manifest>> manifestReads = new ArrayDeque<>();
-    private final Queue<AsyncArchive.Call<List<Piece>>> unreadObjects = new ArrayDeque<>();
-    private final Queue<CompletableFuture<List<Piece>>> objectReads = new ArrayDeque<>();
+    private final Queue<RangeRead> unreadRanges = new ArrayDeque<>();
+    private final Queue<CompletableFuture<List<Piece>>> rangeReads = new ArrayDeque<>();
+    private final Queue<Integer> rangeLengths = new ArrayDeque<>();
+    private long prefetchedBytes;
     private long nextNumber;
+
+    private record RangeRead(PointId id, ObjectRange range) {}
 
     ObjectQueue(Manifest first, boolean hasKeys) {
       nextNumber = first.id().number();
@@ -204,23 +238,36 @@ public final class ChainReader {
     }
 
     boolean hasNext() {
-      return hasManifest() || !unreadObjects.isEmpty() || !objectReads.isEmpty();
+      return hasManifest() || !unreadRanges.isEmpty() || !rangeReads.isEmpty();
     }
 
     /** Reports no pieces if the remaining manifests have no needed object. */
     CompletableFuture<List<Piece>> readNext() {
       return Steps.repeatWhile(
               () ->
-                  hasManifest()
-                      && unreadObjects.size() + objectReads.size() < PREFETCHED_OBJECT_COUNT,
+                  hasManifest() && unreadRanges.size() + rangeReads.size() < PREFETCHED_RANGE_COUNT,
               this::readNextManifest)
           .thenCompose(
               unused -> {
-                while (!unreadObjects.isEmpty() && objectReads.size() < PREFETCHED_OBJECT_COUNT) {
-                  objectReads.add(archive.submitCall(unreadObjects.remove()));
+                while (!unreadRanges.isEmpty()
+                    && rangeReads.size() < PREFETCHED_RANGE_COUNT
+                    && prefetchedBytes < PREFETCHED_BYTES) {
+                  startRead(unreadRanges.remove());
                 }
-                return objectReads.isEmpty() ? completedFuture(List.of()) : objectReads.remove();
+                if (rangeReads.isEmpty()) {
+                  return completedFuture(List.of());
+                }
+                prefetchedBytes -= rangeLengths.remove();
+                return rangeReads.remove();
               });
+    }
+
+    private void startRead(RangeRead read) {
+      int length = read.range().getLength();
+      readBytes += length;
+      prefetchedBytes += length;
+      rangeLengths.add(length);
+      rangeReads.add(archive.submitCall(blocking -> blocking.readPieces(read.id(), read.range())));
     }
 
     private boolean hasManifest() {
@@ -228,7 +275,8 @@ public final class ChainReader {
     }
 
     private CompletableFuture<Void> readNextManifest() {
-      while (nextNumber <= point.id().number() && manifestReads.size() < PREFETCHED_OBJECT_COUNT) {
+      while (nextNumber <= point.id().number()
+          && manifestReads.size() < PREFETCHED_MANIFEST_COUNT) {
         PointId id = point.id().withNumber(nextNumber++);
         manifestReads.add(
             id.equals(point.id())
@@ -247,10 +295,9 @@ public final class ChainReader {
               .map(GroupCopy::groupId)
               .collect(Collectors.toSet());
       for (DataObject object : manifest.objects()) {
-        if (object.hasKeys() == hasKeys
-            && object.groupIds().stream().anyMatch(neededGroupIds::contains)) {
-          readBytes += object.sizeBytes();
-          unreadObjects.add(blocking -> blocking.readPieces(id, object));
+        if (object.hasKeys() == hasKeys) {
+          ObjectRange.selectRanges(object, neededGroupIds::contains)
+              .forEach(range -> unreadRanges.add(new RangeRead(id, range)));
         }
       }
     }

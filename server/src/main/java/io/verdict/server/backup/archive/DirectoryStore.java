@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,18 @@ public record DirectoryStore(Path root) implements ObjectStore {
   public byte @Nullable [] getObject(String name) throws IOException {
     try {
       return Files.readAllBytes(root.resolve(name));
+    } catch (NoSuchFileException absent) {
+      return null;
+    }
+  }
+
+  @Override
+  public byte @Nullable [] getRange(String name, int offset, int length) throws IOException {
+    try (FileChannel channel = FileChannel.open(root.resolve(name))) {
+      byte[] contents = new byte[length];
+      int readLength =
+          Channels.newInputStream(channel.position(offset)).readNBytes(contents, 0, length);
+      return readLength == length ? contents : Arrays.copyOf(contents, readLength);
     } catch (NoSuchFileException absent) {
       return null;
     }

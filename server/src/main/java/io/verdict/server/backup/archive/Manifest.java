@@ -49,6 +49,17 @@ public record Manifest(
     public static final Totals NONE = new Totals(0, 0, 0);
   }
 
-  /** An object of {@link Piece}s. Either all of them are {@link Piece.Keys}, or none is. */
-  public record DataObject(String name, int sizeBytes, boolean hasKeys, List<Integer> groupIds) {}
+  /**
+   * An object of {@link Piece}s. Either all of them are {@link Piece.Keys}, or none is.
+   *
+   * @param sections in the order of their bytes
+   */
+  public record DataObject(long id, boolean hasKeys, List<Section> sections) {
+    public long getSizeBytes() {
+      return sections.stream().mapToLong(Section::sizeBytes).sum();
+    }
+  }
+
+  /** One group's pieces in an object. It has its own checksum, so a node reads only its groups. */
+  public record Section(int groupId, int sizeBytes) {}
 }

@@ -19,6 +19,12 @@ public interface ObjectStore {
   byte @Nullable [] getObject(String name) throws IOException;
 
   /**
+   * As {@link #getObject}, for a positive {@code length}. The result is shorter if the object ends
+   * earlier.
+   */
+  byte @Nullable [] getRange(String name, int offset, int length) throws IOException;
+
+  /**
    * Returns the objects and subdirectories directly in {@code directory}, sorted, without its path.
    */
   List<String> listDirectory(String directory) throws IOException;

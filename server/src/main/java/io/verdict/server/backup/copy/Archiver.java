@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Copies a running cluster into an archive, once or continuously. It is confined to its event loop.
  */
 public final class Archiver {
+  public static final int DEFAULT_BACKLOG_MB_PER_SECOND = 50;
+
   private static final Duration MAX_SURVEY_INTERVAL = Duration.ofMinutes(1);
   private static final int SURVEYS_PER_RETENTION = 10;
 
@@ -35,6 +37,7 @@ public final class Archiver {
   private final EventLoop loop;
   private final SourceCluster source;
   private final AsyncArchive archive;
+  private final double backlogBytesPerSecond;
   private final Listener listener;
   private @Nullable Origin origin;
   private @Nullable ChainWriter currentWriter;
@@ -44,7 +47,10 @@ public final class Archiver {
   private long nextSurveyNanos = Long.MIN_VALUE;
   private long progressNanos;
   private long pointMillis;
+
+  /** Zero unless it runs continuously. */
   private Duration maxPointAge = Duration.ZERO;
+
   private @Nullable Manifest lastPoint;
 
   /** The result of one round. {@code missingEntryCount} omits the key stores. */
@@ -58,10 +64,17 @@ public final class Archiver {
     void onFailure(String detail);
   }
 
-  public Archiver(EventLoop loop, SourceCluster source, AsyncArchive archive, Listener listener) {
+  /** {@code backlogBytesPerSecond} applies to each node; see {@link BacklogLimiter}. */
+  public Archiver(
+      EventLoop loop,
+      SourceCluster source,
+      AsyncArchive archive,
+      double backlogBytesPerSecond,
+      Listener listener) {
     this.loop = loop;
     this.source = source;
     this.archive = archive;
+    this.backlogBytesPerSecond = backlogBytesPerSecond;
     this.listener = listener;
   }
 
@@ -138,7 +151,7 @@ public final class Archiver {
               pointMillis = Math.max(pointMillis, progress.manifest().totals().pointMillis());
               listener.onProgress(progress);
             })
-        // Also after a failure, since a controller that has restarted knows no restore point.
+        // Also after a failure, since a new controller knows no restore point.
         .whenComplete(
             (unused, failure) -> {
               if (pointMillis > 0) {
@@ -176,7 +189,14 @@ public final class Archiver {
   }
 
   private ChainWriter createWriter(int chain) {
-    return new ChainWriter(loop, source, archive, chain, this::checkOrigin);
+    return new ChainWriter(
+        loop,
+        source,
+        archive,
+        chain,
+        backlogBytesPerSecond,
+        /* acceptsOtherPoints= */ maxPointAge.isZero(),
+        this::checkOrigin);
   }
 
   /** The current chain gets its restore points meanwhile. */

@@ -25,21 +25,34 @@ final class ChainWriter {
   private final EventLoop loop;
   private final SourceCluster source;
   private final AsyncArchive archive;
+  private final BacklogLimiter limiter;
+  private final boolean acceptsOtherPoints;
   private final Consumer<Origin> originCheck;
 
   /** Null unless the last round has written it. */
   private @Nullable Manifest lastManifest;
 
+  /**
+   * The first number that a round since the last success found unused. A higher one has a later
+   * cut.
+   */
+  private long firstAttemptedNumber = Long.MAX_VALUE;
+
+  /** With {@code acceptsOtherPoints}, a round may report a later point of a faster archiver. */
   ChainWriter(
       EventLoop loop,
       SourceCluster source,
       AsyncArchive archive,
       int chain,
+      double backlogBytesPerSecond,
+      boolean acceptsOtherPoints,
       Consumer<Origin> originCheck) {
     this.loop = loop;
     this.source = source;
     this.archive = archive;
     this.chain = chain;
+    this.acceptsOtherPoints = acceptsOtherPoints;
+    limiter = new BacklogLimiter(loop, backlogBytesPerSecond);
     this.originCheck = originCheck;
   }
 
@@ -50,11 +63,19 @@ final class ChainWriter {
         known != null
             ? completedFuture(Optional.of(known))
             : archive.submitCall(blocking -> Optional.ofNullable(blocking.findLastManifest(chain)));
-    return previous.thenCompose(
-        manifest ->
-            manifest.filter(Manifest::isClosed).isPresent()
-                ? fencePrimary(manifest.get().origin())
-                : source.takeCut().thenCompose(cut -> copyCut(manifest.orElse(null), cut)));
+    return previous.thenCompose(manifest -> extendChain(manifest.orElse(null)));
+  }
+
+  private CompletableFuture<Archiver.Progress> extendChain(@Nullable Manifest previous) {
+    if (previous != null && previous.isClosed()) {
+      return fencePrimary(previous.origin());
+    } else if (previous != null
+        && previous.isRestorable()
+        && previous.id().number() > firstAttemptedNumber) {
+      firstAttemptedNumber = Long.MAX_VALUE;
+      return completedFuture(new Archiver.Progress(previous, 0));
+    }
+    return source.takeCut().thenCompose(cut -> copyCut(previous, cut));
   }
 
   /** A promotion that could not reach the primary leaves that to its archiver. */
@@ -76,9 +97,18 @@ final class ChainWriter {
     }
 
     PointId id = new PointId(chain, previous == null ? 1 : previous.id().number() + 1);
+    if (acceptsOtherPoints) {
+      firstAttemptedNumber = Math.min(firstAttemptedNumber, id.number());
+    }
     CopyRound round =
         new CopyRound(
-            loop, source, archive, cut, id, previous == null ? List.of() : previous.groups());
+            loop,
+            source,
+            archive,
+            limiter,
+            cut,
+            id,
+            previous == null ? List.of() : previous.groups());
     return round
         .copyGroups()
         .thenCompose(
@@ -112,6 +142,7 @@ final class ChainWriter {
                     "Another archiver has written the manifest " + manifest.id());
               }
               lastManifest = manifest;
+              firstAttemptedNumber = Long.MAX_VALUE;
             });
   }
 }

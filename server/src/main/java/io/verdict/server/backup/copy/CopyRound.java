@@ -57,9 +57,14 @@ final class CopyRound {
   private static final int MAX_RUNNING_NODE_COUNT = 12;
   private static final int ENTRY_HEAP_BYTES = 48;
 
+  /** A node scans about this much for a page of keys, however many of them it omits. */
+  private static final int SCANNED_PAGE_BYTES = 512 << 10;
+
   private final EventLoop loop;
   private final SourceCluster source;
   private final AsyncArchive archive;
+  private final BacklogLimiter limiter;
+  private final Map<Integer, GroupCopy> previousById;
   private final Cut cut;
   private final PointId id;
   private final Map<Integer, GroupCopy> copies = new TreeMap<>();
@@ -79,15 +84,18 @@ final class CopyRound {
       EventLoop loop,
       SourceCluster source,
       AsyncArchive archive,
+      BacklogLimiter limiter,
       Cut cut,
       PointId id,
       List<GroupCopy> previousCopies) {
     this.loop = loop;
     this.source = source;
     this.archive = archive;
+    this.limiter = limiter;
     this.cut = cut;
     this.id = id;
-    Map<Integer, GroupCopy> previousById = Maps.uniqueIndex(previousCopies, GroupCopy::groupId);
+    limiter.startRound(cut);
+    previousById = Maps.uniqueIndex(previousCopies, GroupCopy::groupId);
     for (GroupCut group : cut.groups()) {
       GroupCopy copy =
           previousById.getOrDefault(group.groupId(), GroupCopy.createEmpty(group.groupId()));
@@ -128,7 +136,8 @@ final class CopyRound {
 
   Manifest createManifest(Manifest.Totals previous) {
     boolean isRestorable = !hasLaterState && cut.groups().stream().allMatch(this::isComplete);
-    long sizeBytes = previous.sizeBytes() + objects.stream().mapToLong(DataObject::sizeBytes).sum();
+    long sizeBytes =
+        previous.sizeBytes() + objects.stream().mapToLong(DataObject::getSizeBytes).sum();
     Manifest.Totals totals =
         isRestorable
             ? new Manifest.Totals(
@@ -143,7 +152,7 @@ final class CopyRound {
         isRestorable ? pointKind : Manifest.Kind.INCOMPLETE,
         totals,
         cut.controllerIds(),
-        List.copyOf(copies.values()),
+        cut.groups().stream().map(group -> getCopy(group).withLogTime(group)).toList(),
         List.copyOf(objects));
   }
 
@@ -185,7 +194,7 @@ final class CopyRound {
                     Integer.MAX_VALUE,
                     loopGroups ->
                         tolerateReadFailure(
-                            copyLogs(rotateRandomly(loopGroups), logWriter, hasTime))))
+                            copyLogs(nodeId, rotateRandomly(loopGroups), logWriter, hasTime))))
         .thenCompose(
             unused ->
                 Steps.runForEach(
@@ -216,11 +225,10 @@ final class CopyRound {
    * of its retention.
    */
   private CompletableFuture<Void> copyLogs(
-      Deque<GroupCut> groups, ObjectWriter writer, BooleanSupplier hasTime) {
+      int nodeId, Deque<GroupCut> groups, ObjectWriter writer, BooleanSupplier hasTime) {
     Predicate<GroupCut> isCopied =
         group -> getCopy(group).hasHead() && getCopy(group).endIndex() >= group.upperIndex();
     groups.removeIf(isCopied);
-
     return Steps.repeatWhile(
         () -> !groups.isEmpty() && hasTime.getAsBoolean(),
         () ->
@@ -228,6 +236,7 @@ final class CopyRound {
                     ? copyHead(groups.element(), writer)
                     : copyEntries(groups, writer))
                 .thenRun(() -> groups.removeIf(isCopied))
+                .thenCompose(unused -> limiter.awaitCapacity(nodeId))
                 .thenCompose(unused -> writer.awaitCapacity()));
   }
 
@@ -269,6 +278,7 @@ final class CopyRound {
     switch (page.status()) {
       case READ -> {
         List<LogEntry> entries = page.entries();
+        limiter.recordEntries(group, entries);
         writer.addPiece(
             new Piece.Entries(groupId, copy.headIndex(), copy.endIndex() + 1, entries),
             entries.stream().mapToLong(entry -> ENTRY_HEAP_BYTES + entry.payload().length).sum());
@@ -320,7 +330,14 @@ final class CopyRound {
                   GroupIds.isShard(groupId)
                       ? new GroupCopy.KeyScan(group.nodeId(), 0, new byte[0])
                       : null;
-              copies.put(groupId, copy.withHead(head.index(), head.term(), minLowerIndex, scan));
+              GroupCopy previous = previousById.get(groupId);
+              GroupCopy.KeyBase keyBase =
+                  scan == null || previous == null
+                      ? null
+                      : previous.findNextKeyBase(id.number() - 1);
+              limiter.recordBytes(group.nodeId(), data.length);
+              copies.put(
+                  groupId, copy.withHead(head.index(), head.term(), minLowerIndex, scan, keyBase));
             });
   }
 
@@ -336,6 +353,7 @@ final class CopyRound {
         () -> {
           GroupCopy copy = getCopy(shard);
           GroupCopy.KeyScan scan = requireNonNull(copy.scan());
+          GroupCopy.KeyBase base = copy.keyBase();
           hasLaterState = true;
           copies.put(
               groupId,
@@ -350,6 +368,8 @@ final class CopyRound {
                           requestId,
                           groupId,
                           copy.headIndex(),
+                          base == null ? 0 : base.index(),
+                          base == null ? 0 : base.logTimeMillis(),
                           scan.cursor(),
                           scan.incarnationId()),
                   KeyPage.class)
@@ -366,7 +386,11 @@ final class CopyRound {
                                 ? null
                                 : new GroupCopy.KeyScan(
                                     scan.nodeId(), page.incarnationId(), cursor)));
-                    return writer.awaitCapacity();
+                    limiter.recordBytes(
+                        scan.nodeId(), base == null ? page.data().length : SCANNED_PAGE_BYTES);
+                    return limiter
+                        .awaitCapacity(scan.nodeId())
+                        .thenCompose(unused -> writer.awaitCapacity());
                   });
         });
   }

@@ -1,78 +1,168 @@
 package io.verdict.server.backup.copy;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.backup.archive.ArchiveException;
 import io.verdict.server.backup.archive.AsyncArchive;
 import io.verdict.server.backup.archive.Catalog;
+import io.verdict.server.backup.archive.Manifest;
 import io.verdict.server.backup.archive.Promoter;
 import io.verdict.server.backup.archive.Promotion;
+import io.verdict.server.backup.archive.StandbyRegistry;
+import io.verdict.server.backup.call.Steps;
 import io.verdict.server.backup.restore.MetadataReader;
+import io.verdict.server.backup.restore.RestoredCluster;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /**
  * Promotes a standby, and fences the primary cluster. Repeating it after a failure continues it. It
  * is confined to its event loop.
  */
-public record Failover(AsyncArchive archive, String standbyName, Duration stallTimeout) {
+public record Failover(
+    EventLoop loop, AsyncArchive archive, String standbyName, Duration stallTimeout) {
+  private static final long POLL_NANOS = MILLISECONDS.toNanos(200);
+
   /** Fences the primary first, so that the last restore point has all that it has answered. */
   public CompletableFuture<Promotion> promoteAsPlanned(Archiver archiver) {
-    return archive
-        .submitCall(blocking -> new Promoter(blocking).isClosed())
+    return callArchive(blocking -> new Promoter(blocking).isClosed())
         .thenCompose(
             isClosed ->
-                isClosed
-                    ? archive
-                        .submitCall(blocking -> new Catalog(blocking).findPoint(Instant.MAX))
-                        .thenCompose(point -> archiver.fenceCluster(point.origin(), stallTimeout))
-                    // A first restore point shows that the cluster and the store work, before
-                    // anything is irreversible.
-                    : checkStandby()
-                        .thenCompose(unused -> archiver.createPoint(stallTimeout))
-                        .thenCompose(point -> archiver.fenceCluster(point.origin(), stallTimeout))
-                        .thenCompose(unused -> archiver.createFinalPoint(stallTimeout))
-                        .thenRun(() -> {}))
-        .thenCompose(unused -> storePromotion());
+                // A first restore point shows that the cluster and the store work, before anything
+                // is irreversible.
+                (isClosed
+                        ? findLastPoint()
+                        : findLastPoint().thenCompose(unused -> archiver.createPoint(stallTimeout)))
+                    .thenCompose(
+                        point ->
+                            checkStandby(point)
+                                .thenCompose(
+                                    unused -> archiver.fenceCluster(point.origin(), stallTimeout)))
+                    .thenCompose(
+                        unused ->
+                            completeAfterFence(
+                                isClosed
+                                    ? Steps.completeNow()
+                                    : archiver.createFinalPoint(stallTimeout))))
+        .thenApply(this::checkName);
   }
 
   /** The primary's archiver fences it when it next reaches the store. */
   public CompletableFuture<Promotion> promoteWithoutPrimary() {
-    return checkStandby().thenCompose(unused -> storePromotion());
+    return findLastPoint()
+        .thenCompose(this::checkStandby)
+        .thenCompose(unused -> storePromotion())
+        .thenApply(this::checkName);
+  }
+
+  private CompletableFuture<Promotion> completeAfterFence(CompletableFuture<?> finalPoint) {
+    return finalPoint
+        .thenCompose(unused -> storePromotion())
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    new IOException(
+                        "The primary is fenced, but the standby is not promoted. Repeat this command. Cause: "
+                            + Steps.getCause(failure).getMessage(),
+                        failure)));
+  }
+
+  private CompletableFuture<Manifest> findLastPoint() {
+    return callArchive(blocking -> new Catalog(blocking).findPoint(Instant.MAX));
   }
 
   private CompletableFuture<Promotion> storePromotion() {
-    return archive.submitCall(
-        blocking -> {
-          Promotion promotion = new Promoter(blocking).promoteStandby(standbyName);
-          if (!promotion.standbyName().equals(standbyName)) {
-            throw new ArchiveException(
-                "The standby %s is already promoted".formatted(promotion.standbyName()));
-          }
-          return promotion;
-        });
+    return callArchive(blocking -> new Promoter(blocking).promoteStandby(standbyName));
   }
 
-  /** Refuses a standby in which some group would have no majority, as one with a mistyped name. */
-  private CompletableFuture<Void> checkStandby() {
-    return archive
-        .submitCall(blocking -> new Catalog(blocking).findPoint(Instant.MAX))
-        .thenCompose(
-            point -> new MetadataReader(archive).readCluster(point, /* isLossless= */ false))
+  private Promotion checkName(Promotion promotion) {
+    if (!promotion.standbyName().equals(standbyName)) {
+      throw new CompletionException(
+          new ArchiveException(
+              "The standby %s is already promoted".formatted(promotion.standbyName())));
+    }
+    return promotion;
+  }
+
+  /** Refuses a standby unless its running and current nodes are a majority of every group. */
+  private CompletableFuture<Void> checkStandby(Manifest point) {
+    return new MetadataReader(archive)
+        .readCluster(point, /* isLossless= */ false)
         .thenCompose(
             cluster ->
-                archive
-                    .submitCall(blocking -> blocking.listStandbyNodes(standbyName))
+                callArchive(blocking -> new StandbyRegistry(blocking, standbyName).listNodes())
                     .thenAccept(
-                        nodeIds -> {
-                          if (!cluster.hasEveryMajority(nodeIds)) {
-                            throw new IllegalArgumentException(
-                                "The standby %s has the nodes %s, which are no majority of every group of the controllers %s and the brokers %s. Run `verdict backup follow` for each"
-                                    .formatted(
-                                        standbyName,
-                                        nodeIds,
-                                        cluster.point().controllerIds(),
-                                        cluster.listBrokerIds()));
-                          }
-                        }));
+                        nodeIds ->
+                            checkMajority(cluster, nodeIds, "has the nodes %s".formatted(nodeIds)))
+                    .thenCompose(
+                        unused ->
+                            callArchive(
+                                blocking ->
+                                    new StandbyRegistry(blocking, standbyName).writeProbe()))
+                    .thenCompose(
+                        probeNumber -> awaitAnswers(cluster, probeNumber, getDeadlineNanos())));
+  }
+
+  /**
+   * The nodes stop answering at a promotion, which an earlier run of this command may have stored.
+   */
+  private CompletableFuture<Void> awaitAnswers(
+      RestoredCluster cluster, int probeNumber, long deadlineNanos) {
+    return callArchive(
+            blocking ->
+                new Answers(
+                    new StandbyRegistry(blocking, standbyName).listAnswers(probeNumber),
+                    blocking.findPromotion().isPresent()))
+        .thenCompose(
+            answers -> {
+              if (answers.isPromoted() || cluster.hasEveryMajority(answers.nodeIds())) {
+                return Steps.completeNow();
+              } else if (loop.getMonotonicNanos() > deadlineNanos) {
+                checkMajority(
+                    cluster,
+                    answers.nodeIds(),
+                    "is stopped or behind: within %d s, the last restore points were applied by the nodes %s"
+                        .formatted(stallTimeout.toSeconds(), answers.nodeIds()));
+              }
+              return Steps.completeAfter(loop, POLL_NANOS)
+                  .thenCompose(unused -> awaitAnswers(cluster, probeNumber, deadlineNanos));
+            });
+  }
+
+  private record Answers(List<Integer> nodeIds, boolean isPromoted) {}
+
+  private void checkMajority(RestoredCluster cluster, List<Integer> nodeIds, String finding) {
+    if (!cluster.hasEveryMajority(nodeIds)) {
+      throw new IllegalArgumentException(
+          "The standby %s %s, which are no majority of every group of the controllers %s and the brokers %s. Run `verdict backup follow` for each, and repeat this command"
+              .formatted(
+                  standbyName, finding, cluster.point().controllerIds(), cluster.listBrokerIds()));
+    }
+  }
+
+  /** Repeats {@code call} while the store fails, for at most {@code stallTimeout}. */
+  private <T> CompletableFuture<T> callArchive(AsyncArchive.Call<T> call) {
+    return callArchive(call, getDeadlineNanos());
+  }
+
+  private <T> CompletableFuture<T> callArchive(AsyncArchive.Call<T> call, long deadlineNanos) {
+    return archive
+        .submitCall(call)
+        .exceptionallyCompose(
+            failure ->
+                Steps.getCause(failure) instanceof ArchiveException
+                        || loop.getMonotonicNanos() > deadlineNanos
+                    ? CompletableFuture.failedFuture(failure)
+                    : Steps.completeAfter(loop, POLL_NANOS)
+                        .thenCompose(unused -> callArchive(call, deadlineNanos)));
+  }
+
+  private long getDeadlineNanos() {
+    return loop.getMonotonicNanos() + stallTimeout.toNanos();
   }
 }

@@ -9,6 +9,8 @@ import io.verdict.protocol.message.BackupMessage;
 import io.verdict.protocol.message.BackupMessage.ClusterFenced;
 import io.verdict.protocol.message.BackupMessage.Cut;
 import io.verdict.protocol.message.BackupMessage.FenceCluster;
+import io.verdict.protocol.message.BackupMessage.ForgetPoint;
+import io.verdict.protocol.message.BackupMessage.PointForgotten;
 import io.verdict.protocol.message.BackupMessage.ReportPoint;
 import io.verdict.protocol.message.BackupMessage.Response;
 import io.verdict.protocol.message.BackupMessage.TakeCut;
@@ -93,12 +95,7 @@ public final class SourceCluster implements AutoCloseable {
             unused -> {
               int leaderId = cluster.getLeaderId(GroupIds.METADATA);
               return leaderId == NodeIdentity.NO_NODE
-                  ? CompletableFuture.failedFuture(
-                      new BackupException(
-                          ErrorCode.NO_QUORUM,
-                          "No metadata leader is reachable: "
-                              + Objects.requireNonNullElse(
-                                  cluster.getLastConnectionError(), "none has answered")))
+                  ? CompletableFuture.failedFuture(createUnreachableFailure())
                   : sendRequest(leaderId, GroupIds.METADATA, createRequest, responseType);
             });
   }
@@ -115,6 +112,33 @@ public final class SourceCluster implements AutoCloseable {
         connection.send(new ReportPoint(-1, wallClockMillis, maxAge.toMillis()));
       }
     }
+  }
+
+  /** Makes every controller forget the reported restore point. It fails unless all answer. */
+  public CompletableFuture<Void> forgetPoint() {
+    return waitUntil(() -> cluster.getDescription() != null)
+        .thenCompose(
+            unused -> {
+              ClusterDescription description = cluster.getDescription();
+              return description == null
+                  ? CompletableFuture.failedFuture(createUnreachableFailure())
+                  : Steps.runForEach(
+                      description.controllers(),
+                      Integer.MAX_VALUE,
+                      controller ->
+                          sendRequest(
+                              controller.nodeId(),
+                              GroupIds.METADATA,
+                              ForgetPoint::new,
+                              PointForgotten.class));
+            });
+  }
+
+  private BackupException createUnreachableFailure() {
+    return new BackupException(
+        ErrorCode.NO_QUORUM,
+        "No metadata leader is reachable: "
+            + Objects.requireNonNullElse(cluster.getLastConnectionError(), "none has answered"));
   }
 
   /** Reports the index of the event loop that owns each group on {@code nodeId}. */

@@ -39,6 +39,7 @@ final class GroupImporter implements GroupLog.Owner {
   private @Nullable GroupLog log;
   private Membership membership = new Membership(List.of(), List.of());
   private long appliedIndex = -1;
+  private long flushedIndex = -1;
   private long appliedTerm;
   private long trimmedBaseIndex;
   private long baseIndex;
@@ -78,7 +79,9 @@ final class GroupImporter implements GroupLog.Owner {
 
   CompletableFuture<Void> importPiece(Piece piece) {
     if (piece instanceof Piece.Keys keys) {
-      return importKeys(keys);
+      // The queued writes of earlier entries must not overwrite the newer records of a scan.
+      return (flushedIndex < appliedIndex ? flushKeys() : Steps.completeNow())
+          .thenCompose(unused -> importKeys(keys));
     } else if (piece instanceof Piece.Head head) {
       // The keys must be durable before the snapshot that needs them.
       return flushKeys().thenRun(() -> importHead(head));
@@ -112,6 +115,7 @@ final class GroupImporter implements GroupLog.Owner {
 
   CompletableFuture<Void> flushKeys() {
     CompletableFuture<Void> flushed = new CompletableFuture<>();
+    flushedIndex = appliedIndex;
     flushExternalState(() -> flushed.complete(null));
     return flushed;
   }

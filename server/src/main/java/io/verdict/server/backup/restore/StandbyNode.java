@@ -12,6 +12,7 @@ import io.verdict.server.backup.archive.Catalog;
 import io.verdict.server.backup.archive.Manifest;
 import io.verdict.server.backup.archive.Origin;
 import io.verdict.server.backup.archive.Promotion;
+import io.verdict.server.backup.archive.StandbyRegistry;
 import io.verdict.server.backup.call.Steps;
 import io.verdict.server.identity.RestoreInProgress;
 import java.io.IOException;
@@ -38,6 +39,7 @@ public final class StandbyNode {
   private @Nullable NodeRestorer restorer;
   private @Nullable Manifest newestPoint;
   private @Nullable RestoredCluster promotedCluster;
+  private int answeredProbeNumber;
   private long nextListingNanos = Long.MIN_VALUE;
 
   /** Is called on the event loop. */
@@ -79,13 +81,14 @@ public final class StandbyNode {
    * cluster would then have lost that work without declaring it.
    */
   private Origin registerNode(Archive blocking) throws IOException {
+    StandbyRegistry registry = new StandbyRegistry(blocking, standbyName);
     Origin origin = new Catalog(blocking).findPoint(Instant.MAX).origin();
     if (!target.disk().exists(RestoreInProgress.FILE.path())) {
       if (blocking.findPromotion().isPresent()) {
         throw new ArchiveException(
             "A standby of this backup is already promoted. Start this node with `verdict server`, or use `verdict backup restore` for a new cluster");
       }
-      blocking.registerStandbyNode(standbyName, target.nodeId());
+      registry.registerNode(target.nodeId());
     }
     return origin;
   }
@@ -95,11 +98,36 @@ public final class StandbyNode {
         .submitCall(Archive::findPromotion)
         .thenCompose(
             promotion ->
-                promotion.isPresent() ? completePromotion(promotion.get()) : followPoints());
+                promotion.isPresent()
+                    ? completePromotion(promotion.get())
+                    : followAndAnswerProbe());
   }
 
-  private CompletableFuture<Void> followPoints() {
-    boolean isListingDue = target.loop().getMonotonicNanos() >= nextListingNanos;
+  private CompletableFuture<Void> followAndAnswerProbe() {
+    int knownNumber = answeredProbeNumber;
+    return archive
+        .submitCall(
+            blocking -> new StandbyRegistry(blocking, standbyName).findLastProbe(knownNumber))
+        .thenCompose(
+            probeNumber ->
+                probeNumber == knownNumber
+                    ? followPoints(/* isProbed= */ false)
+                    : followPoints(/* isProbed= */ true)
+                        .thenCompose(unused -> answerProbe(probeNumber)));
+  }
+
+  private CompletableFuture<Void> answerProbe(int probeNumber) {
+    return archive
+        .submitCall(
+            blocking -> {
+              new StandbyRegistry(blocking, standbyName).answerProbe(probeNumber, target.nodeId());
+              return probeNumber;
+            })
+        .thenAccept(number -> answeredProbeNumber = number);
+  }
+
+  private CompletableFuture<Void> followPoints(boolean isProbed) {
+    boolean isListingDue = isProbed || target.loop().getMonotonicNanos() >= nextListingNanos;
     Manifest known = isListingDue ? null : newestPoint;
     if (isListingDue) {
       nextListingNanos = target.loop().getMonotonicNanos() + LISTING_INTERVAL_NANOS;
@@ -114,7 +142,7 @@ public final class StandbyNode {
         .thenCompose(
             point ->
                 newestPoint != null && point.id().equals(newestPoint.id())
-                    ? Steps.completeAfter(target.loop(), POLL_NANOS)
+                    ? Steps.completeAfter(target.loop(), isProbed ? 0 : POLL_NANOS)
                     : archive
                         .submitCall(blocking -> new Catalog(blocking).findPreviousPoint(point))
                         .thenCompose(

@@ -126,7 +126,13 @@ final class CutTaker {
               sealedShardCount += end.isSealed() ? 1 : 0;
               groups.put(
                   groupId,
-                  new GroupCut(groupId, nodeId, end.baseIndex(), end.index(), end.index()));
+                  new GroupCut(
+                      groupId,
+                      nodeId,
+                      end.baseIndex(),
+                      end.index(),
+                      end.index(),
+                      end.logTimeMillis()));
             });
   }
 
@@ -240,7 +246,8 @@ final class CutTaker {
             cluster.getLeaderId(GroupIds.METADATA),
             0,
             metadata.getVersion(),
-            metadata.getVersion()));
+            metadata.getVersion(),
+            0));
     for (PartitionMetadata partition : metadata.getPartitions()) {
       int groupId = partition.groupId();
       LogBounds upper = requireNonNull(upperBounds.get(groupId));
@@ -255,7 +262,8 @@ final class CutTaker {
               upper.nodeId(),
               lower.baseIndex(),
               lower.appliedIndex(),
-              upper.appliedIndex()));
+              upper.appliedIndex(),
+              0));
     }
 
     Hasher history = Hashing.sha256().newHasher().putLong(generationId);

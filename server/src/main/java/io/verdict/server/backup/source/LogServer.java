@@ -179,8 +179,9 @@ public final class LogServer {
 
     long incarnationId = context.identity().incarnationId();
     byte[] cursor =
-        StoreScanner.continueFullScan(
+        StoreScanner.continueBackupScan(
             request.cursor(),
+            new StoreScanner.AppliedEntry(request.knownIndex(), request.knownLogTimeMillis()),
             /* isFromOtherSource= */ request.sourceIncarnationId() != incarnationId);
     if (cursor == null) {
       callback.accept(

@@ -28,7 +28,8 @@ public final class ShardHold {
   private final Runnable onEnd;
   private @Nullable ActiveHold active;
 
-  private record ActiveHold(long id, long lastIndex, boolean isSealed, EventLoop.Timer timer) {}
+  private record ActiveHold(
+      long id, long lastIndex, long logTimeMillis, boolean isSealed, EventLoop.Timer timer) {}
 
   ShardHold(LeaderLog log, Replica replica, EventLoop loop, ShardState state, Runnable onEnd) {
     this.log = log;
@@ -54,6 +55,7 @@ public final class ShardHold {
           new ActiveHold(
               request.holdId(),
               replica.getLastIndex(),
+              state.getLogTimeMillis(),
               state.isSealed(),
               loop.schedule(request.timeoutNanos(), this::endHold));
     }
@@ -89,6 +91,7 @@ public final class ShardHold {
             request.requestId(),
             Math.min(index, replica.getLogReader().getBaseIndex()),
             index,
+            hold.logTimeMillis(),
             loss == null ? 0 : loss.gapEndMillis(),
             hold.isSealed()));
   }

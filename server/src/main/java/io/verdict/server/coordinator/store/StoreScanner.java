@@ -78,19 +78,19 @@ public final class StoreScanner {
    * Returns the cursor at which this replica continues a backup's scan, or null if {@code
    * encodedCursor} is invalid.
    */
-  public static byte @Nullable [] continueFullScan(
-      byte[] encodedCursor, boolean isFromOtherSource) {
+  public static byte @Nullable [] continueBackupScan(
+      byte[] encodedCursor, AppliedEntry target, boolean isFromOtherSource) {
     RangeCursor cursor;
     try {
       cursor =
           encodedCursor.length == 0
-              ? RangeCursor.createInitial(AppliedEntry.NONE)
+              ? RangeCursor.createInitial(target)
               : CURSOR_CODEC.decode(encodedCursor);
     } catch (MalformedDataException malformed) {
       return null;
     }
 
-    if (!cursor.target.equals(AppliedEntry.NONE)
+    if (!cursor.target.equals(target)
         || cursor.rangeIndex < 0
         || cursor.nextRangeIndex <= cursor.rangeIndex
         || cursor.nextRangeIndex > RANGE_STARTS.size()) {
