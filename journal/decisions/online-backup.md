@@ -60,3 +60,13 @@ Three controllers, three brokers, the load and the archiver shared three cores o
 - **Planned promotion.** The recorder ran through it, with a new chain every 26 s, after two nodes and two followers had been killed. The command took 7.9 s, and the followers ended 2.3 s later. Starting the six nodes took 21 s.
   The check passed, with 108,106 records for each of three readers.
 - **The backlog's rate.** A first copy of 24.5 MB from three brokers took 1.8 s without a limit, and 10.1 s at 1 MB/s per node.
+- **Planned promotion beside a running archiver**, at 300 checkouts/s and ten cuts per second, with one controller. The command lost one manifest number to the archiver, and took 4.6 s. Commits paused for 13 s,
+  until the standby ran at the primary's addresses. No checkout failed, and the history check passed.
+- **Drill on MinIO**, with three controllers. A retention of 17 s deleted the first chain under load. `BACKUP_OVERDUE` appeared although all controllers were killed after the archiver. A promotion with two paused
+  controllers in the standby was refused, and the primary still committed. After an unplanned promotion the running primary committed one more key, until its archiver returned and fenced it. The standby answered that key with `OUTCOME_LOST`.
+
+### At 40,000 checkouts per second
+
+`docs/backup.md` has the figures. The recovery point and the promotion meet their targets.
+With the archive on the nodes' disk, the p99 was 224, 271 and 304 ms, against 172, 118 and 62 ms without a backup. The whole difference is in the last 12 s of each run, where the p99 also rises without a backup.
+In the 16 s before, the worst second's p99 was 83, 84 and 64 ms with a backup, and 90, 98 and 52 ms without. That machine's disk sustains 320 to 600 MB/s after a burst, the nodes write about 400 MB/s, and the archive adds about 50.
