@@ -7,6 +7,7 @@ import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
 import io.verdict.protocol.message.ControllerMessage.Announcement;
+import io.verdict.protocol.message.ControllerMessage.Candidacy;
 import io.verdict.protocol.message.ControllerMessage.Description;
 import io.verdict.protocol.message.ControllerMessage.GetDescription;
 import io.verdict.protocol.message.ControllerMessage.Leadership;
@@ -30,6 +31,7 @@ import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.routing.LinkRouter;
 import io.verdict.protocol.timing.ClientTiming;
 import io.verdict.protocol.timing.CreditTiming;
+import io.verdict.protocol.timing.ElectionTiming;
 import io.verdict.protocol.timing.Timing;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -54,8 +56,18 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
 
   /** The leader of the metadata log or of a shard, by the highest term announced. */
   private static final class ElectedLeader {
+    /** Gets the group's requests: {@link #electedId}, or a candidate of a later term. */
     int nodeId = NodeIdentity.NO_NODE;
+
+    int electedId = NodeIdentity.NO_NODE;
     long term = -1;
+
+    /** The term of the latest candidacy that has been followed. */
+    long candidateTerm = -1;
+
+    /** Runs while {@link #nodeId} is a candidate. */
+    EventLoop.@Nullable Timer candidacyTimer;
+
     long quorumExpiryNanos;
     boolean diskFull;
 
@@ -356,10 +368,18 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
         }
       }
       if (leadership.term() > leader.term) {
+        boolean hasRequests =
+            hadQuorum
+                && leader.candidacyTimer != null
+                && leader.candidateTerm == leadership.term()
+                && leader.nodeId == nodeId;
         leader.term = leadership.term();
-        leader.nodeId = nodeId;
-        pool.resetBackoff(nodeId);
-        notifyRouteChange(leadership.groupId());
+        leader.electedId = nodeId;
+        endCandidacy(leader);
+        if (!hasRequests) {
+          pool.resetBackoff(nodeId);
+          notifyRouteChange(leadership.groupId());
+        }
       } else if (!hadQuorum && hasQuorum(leadership.groupId())) {
         notifyRouteChange(leadership.groupId());
       }
@@ -367,6 +387,35 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     confirmations.completeRequests(metadata.getVersion());
     if (!announcement.grants().isEmpty()) {
       listeners.forEach(Listener::onCreditGrants);
+    }
+  }
+
+  /** A candidate may lose without a successor, since its requests may not reach the voters. */
+  private void onCandidacy(int nodeId, Candidacy candidacy) {
+    int groupId = candidacy.groupId();
+    ElectedLeader leader = electedLeaders[groupId];
+    if (candidacy.term() <= Math.max(leader.term, leader.candidateTerm)) {
+      return;
+    }
+    endCandidacy(leader);
+    leader.nodeId = nodeId;
+    leader.candidateTerm = candidacy.term();
+    leader.candidacyTimer =
+        loop.schedule(
+            new ElectionTiming(getTiming()).getCandidacyTimeoutNanos(),
+            () -> {
+              endCandidacy(leader);
+              notifyRouteChange(groupId);
+            });
+    pool.resetBackoff(nodeId);
+    notifyRouteChange(groupId);
+  }
+
+  private static void endCandidacy(ElectedLeader leader) {
+    leader.nodeId = leader.electedId;
+    if (leader.candidacyTimer != null) {
+      leader.candidacyTimer.cancel();
+      leader.candidacyTimer = null;
     }
   }
 
@@ -471,6 +520,8 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     public boolean onMessage(int nodeId, Message message) {
       if (message instanceof Announcement announcement) {
         onAnnouncement(nodeId, announcement);
+      } else if (message instanceof Candidacy candidacy) {
+        onCandidacy(nodeId, candidacy);
       } else if (message instanceof PollResponse response) {
         subscriptions.onPollResponse(nodeId, response);
       } else if (message instanceof MetadataUpdate update) {

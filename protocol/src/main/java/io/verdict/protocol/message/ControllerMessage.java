@@ -64,6 +64,13 @@ public sealed interface ControllerMessage extends Message {
   record Leadership(int groupId, long term, long quorumAgeMillis, boolean diskFull) {}
 
   /**
+   * Tells the subscribed nodes, from wire version 4 on, that the sender requests the votes of a
+   * shard. It holds the shard's requests, so that they travel during the election.
+   */
+  @Tag(41)
+  record Candidacy(int groupId, long term) implements ControllerMessage, NodeOnly {}
+
+  /**
    * Advances a subscriber's metadata to {@code version}.
    *
    * @param baseVersion the version that {@code delta} applies to, or 0 for a snapshot

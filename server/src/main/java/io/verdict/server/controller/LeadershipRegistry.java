@@ -2,8 +2,10 @@ package io.verdict.server.controller;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.ControllerMessage.Candidacy;
 import io.verdict.protocol.message.ControllerMessage.Leadership;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.protocol.timing.Timing;
 import io.verdict.server.raft.Replica;
@@ -26,16 +28,23 @@ public final class LeadershipRegistry {
   private final long confirmationIntervalNanos;
   private volatile Runnable gainListener = () -> {};
 
+  private volatile Consumer<Candidacy> candidacyListener = candidacy -> {};
+
   public LeadershipRegistry(Timing timing) {
     confirmationIntervalNanos = new ReplicationTiming(timing).getConfirmationIntervalNanos();
   }
 
   /**
    * Returns the listener that a state machine on {@code loop} calls with its replica whenever it
-   * gains leadership, and may call once it is elected. The registry notices the loss by itself.
+   * gains leadership, and may call as a candidate and once it is elected. The registry notices the
+   * loss by itself.
    */
   public Consumer<Replica> createListener(EventLoop loop) {
     return replica -> {
+      if (replica.getLeaderId() == NodeIdentity.NO_NODE) {
+        candidacyListener.accept(new Candidacy(replica.getGroupId(), replica.getTerm()));
+        return;
+      }
       // Its votes or acknowledgements show a quorum, but may be as old as the term.
       long timeNanos = replica.getTermStartNanos();
       Confirmation previous = confirmations.get(replica.getGroupId());
@@ -53,6 +62,11 @@ public final class LeadershipRegistry {
   /** Sets a listener that is called on the thread of the group that gained leadership. */
   void setGainListener(Runnable listener) {
     gainListener = listener;
+  }
+
+  /** Sets a listener that is called on the thread of the group that requests votes. */
+  void setCandidacyListener(Consumer<Candidacy> listener) {
+    candidacyListener = listener;
   }
 
   List<Leadership> getLeaderships(long nowNanos) {

@@ -2,6 +2,7 @@ package io.verdict.server.controller;
 
 import io.verdict.protocol.cluster.CreditTable;
 import io.verdict.protocol.message.ControllerMessage.Announcement;
+import io.verdict.protocol.message.ControllerMessage.Candidacy;
 import io.verdict.protocol.message.ControllerMessage.Leadership;
 import io.verdict.protocol.message.ControllerMessage.Poll;
 import io.verdict.protocol.message.ControllerMessage.PollResponse;
@@ -47,6 +48,7 @@ final class MetadataPublisher {
     this.registry = registry;
     feed = new MetadataFeed(image, authorizer);
     registry.setGainListener(() -> loop.execute(this::publishDue));
+    registry.setCandidacyListener(candidacy -> loop.execute(() -> sendCandidacy(candidacy)));
   }
 
   void onSubscribe(Connection connection, Subscribe request) {
@@ -102,6 +104,16 @@ final class MetadataPublisher {
           && node.incarnationId() == proposal.incarnationId()
           && connection.supportsVersion(Versions.V4)) {
         connection.send(new ProposedAppointments(proposal.groupIds(), proposal.leaderEpochs()));
+      }
+    }
+  }
+
+  private void sendCandidacy(Candidacy candidacy) {
+    for (Connection connection : subscribers.keySet()) {
+      if (connection.getPeer().node() != null
+          && connection.supportsVersion(Versions.V4)
+          && connection.isWritable()) {
+        connection.send(candidacy);
       }
     }
   }

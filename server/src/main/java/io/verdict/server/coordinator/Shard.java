@@ -7,6 +7,8 @@ import io.verdict.protocol.message.CoordinatorMessage.GetKeyHorizon;
 import io.verdict.protocol.message.DecisionReadMessage.DecisionRead;
 import io.verdict.protocol.message.LossMessage;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.timing.ElectionTiming;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.decision.BrokerLinks;
@@ -48,7 +50,15 @@ final class Shard implements StateMachine {
   private ShardState state;
   private @Nullable ShardLeader leader;
 
-  /** The requests that arrived between this replica's election and its first commit. */
+  /** Decides between this replica's election and its first commit, and then becomes the leader. */
+  private @Nullable ElectedLeader electedLeader;
+
+  /** The term in which this replica requests votes, or 0. */
+  private long candidateTerm;
+
+  private long candidacyEndNanos;
+
+  /** The requests that arrived between this replica's candidacy and its first commit. */
   private List<Runnable> heldRequests = new ArrayList<>();
 
   /** The entry with which this leader declares a loss or a generation before it serves, or 0. */
@@ -104,6 +114,10 @@ final class Shard implements StateMachine {
     }
     if (leader != null) {
       leader.transactions().handleRequest(request);
+      return;
+    }
+    if (electedLeader != null && electedLeader.canDecide(request, state)) {
+      electedLeader.leader().transactions().handleRequest(request);
       return;
     }
     if (holdIfElected(request.getSizeBytes(), () -> handleRequest(request))) {
@@ -173,19 +187,25 @@ final class Shard implements StateMachine {
   }
 
   private boolean isAwaitingFirstCommit() {
-    return leader == null && replica.getLeaderId() == context.identity().nodeId();
+    return replica.getLeaderId() == NodeIdentity.NO_NODE
+        ? replica.getTerm() == candidateTerm
+            && context.loop().getMonotonicNanos() < candidacyEndNanos
+        : leader == null && replica.getLeaderId() == context.identity().nodeId();
   }
 
   private void releaseHeldRequests() {
-    if (!heldRequests.isEmpty() && !isAwaitingFirstCommit()) {
-      List<Runnable> requests = heldRequests;
-      heldRequests = new ArrayList<>();
-      requests.forEach(Runnable::run);
-    }
+    List<Runnable> requests = heldRequests;
+    heldRequests = new ArrayList<>();
+    requests.forEach(Runnable::run);
   }
 
   void onTick() {
-    releaseHeldRequests();
+    if (electedLeader != null && !electedLeader.leader().log().isTermCurrent()) {
+      discardElectedLeader();
+    }
+    if (!heldRequests.isEmpty() && !isAwaitingFirstCommit()) {
+      releaseHeldRequests();
+    }
     if (leader == null && declarationIndex == 0 && replica.isLeader()) {
       onLeadershipGained();
     }
@@ -253,6 +273,7 @@ final class Shard implements StateMachine {
   @Override
   public void restoreSnapshot(long index, byte[] snapshot) {
     onLeadershipLost();
+    discardElectedLeader();
     state = new ShardState(state.getShard(), state.getShardCount(), store, snapshot);
     // The snapshot may include changes of membership.
     deferralMarker.raiseHorizon();
@@ -299,11 +320,44 @@ final class Shard implements StateMachine {
     }
   }
 
-  /** Announces the leader now, so that the resent requests travel while its first entry does. */
+  /** Announces the candidate, so that the resent requests travel while the votes do. */
   @Override
-  public void onElected() {
+  public void onCandidacy() {
+    candidateTerm = replica.getTerm();
+    // A node that is told of the candidacy then sends no second copy to the elected leader.
+    candidacyEndNanos =
+        context.loop().getMonotonicNanos()
+            + 2 * new ElectionTiming(context.cluster().getTiming()).getCandidacyTimeoutNanos();
     store.prefetchFilters();
     leadershipListener.accept(replica);
+  }
+
+  /** Lets the first decisions share a quorum round with the term's first entry. */
+  @Override
+  public void onElected() {
+    candidateTerm = 0;
+    discardElectedLeader();
+    leadershipListener.accept(replica);
+    UnappliedTail tail = UnappliedTail.readTail(replica, state);
+    if (ElectedLeader.canFollow(tail)
+        && !lossDeclarer.isRestoreUndeclared(state)
+        && !lossDeclarer.isGenerationUndeclared(state)
+        && !replica.isDiskFull()) {
+      electedLeader = ElectedLeader.createForTail(startTerm(tail.logTimeMillis()), tail);
+      context.loop().runBeforeFlush(this::releaseHeldRequests);
+    }
+  }
+
+  private ShardLeader startTerm(long logTimeMillis) {
+    return ShardLeader.startTerm(
+        context, replica, state, store, brokers, deferralMarker, config, logTimeMillis);
+  }
+
+  private void discardElectedLeader() {
+    if (electedLeader != null) {
+      electedLeader.leader().log().endTerm();
+      electedLeader = null;
+    }
   }
 
   @Override
@@ -318,7 +372,8 @@ final class Shard implements StateMachine {
       declarationIndex = replica.appendEntry(lossDeclarer.createGenerationCommand(state));
       return;
     }
-    leader = ShardLeader.startTerm(context, replica, state, store, brokers, deferralMarker, config);
+    leader = electedLeader != null ? electedLeader.leader() : startTerm(state.getLogTimeMillis());
+    electedLeader = null;
     leader.propagator().advancePropagation();
     leadershipListener.accept(replica);
     context.loop().runBeforeFlush(this::releaseHeldRequests);

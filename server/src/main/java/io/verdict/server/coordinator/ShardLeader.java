@@ -43,9 +43,11 @@ record ShardLeader(
       ShardStore store,
       BrokerLinks brokers,
       DeferralMarker deferralMarker,
-      CoordinatorConfig config) {
+      CoordinatorConfig config,
+      long logTimeMillis) {
 
-    LeaderLog log = new LeaderLog(replica, context, config, state, store.memory.requests());
+    LeaderLog log =
+        new LeaderLog(replica, context, config, state, logTimeMillis, store.memory.requests());
     KeyManager keys = new KeyManager(state, store, log, config, context.cluster().getMetadata());
     EpochPropagator propagator = new EpochPropagator(state, log, context.cluster(), context.loop());
     DecisionResponder responder =

@@ -49,7 +49,10 @@ public interface Replica {
   /** Returns {@link LogStore#hasReserveForCopy} of this node. */
   boolean hasReserveForCopy();
 
-  /** Appends a command on the leader, which syncs and sends it in this iteration. */
+  /**
+   * Appends a command on the leader, which syncs and sends it in this iteration. That is possible
+   * before {@link #isLeader}, and so before the inherited entries are applied.
+   */
   long appendEntry(byte[] payload);
 
   /** Appends a command that is synced and sent with the next other entry, or within 250 ms. */

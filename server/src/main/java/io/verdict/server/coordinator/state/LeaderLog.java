@@ -50,6 +50,7 @@ public final class LeaderLog {
   private final ClusterMetadata metadata;
   private final EventLoop loop;
   private final CoordinatorConfig config;
+  private final int nodeId;
   private final long term;
   private final long startLogTimeMillis;
   private final long startNanos;
@@ -79,13 +80,15 @@ public final class LeaderLog {
     long index;
   }
 
+  /** Starts a term whose log ends at {@code logTimeMillis}. */
   public LeaderLog(
       Replica replica,
       LoopContext context,
       CoordinatorConfig config,
       ShardState state,
+      long logTimeMillis,
       RequestBudgets shardBudgets) {
-    long logTimeMillis = state.getLogTimeMillis();
+    this.nodeId = context.identity().nodeId();
     this.budgets = shardBudgets.createChildren();
     this.replica = replica;
     this.metadata = context.cluster().getMetadata();
@@ -109,6 +112,16 @@ public final class LeaderLog {
     return active;
   }
 
+  /** Returns whether the replica is the elected leader of this log's term. */
+  public boolean isTermCurrent() {
+    return replica.getLeaderId() == nodeId && replica.getTerm() == term;
+  }
+
+  /** The votes then stand for the quorum, which no append has shown yet. */
+  private boolean isAwaitingFirstCommit() {
+    return !replica.isLeader() && isTermCurrent();
+  }
+
   public void endTerm() {
     active = false;
     budgets.close();
@@ -116,14 +129,17 @@ public final class LeaderLog {
 
   /** Returns why new work must be refused, or NONE. */
   public ErrorCode getAdmissionError() {
-    return isSealed ? ErrorCode.NO_QUORUM : replica.getAppendError();
+    if (isSealed) {
+      return ErrorCode.NO_QUORUM;
+    }
+    return isAwaitingFirstCommit() ? ErrorCode.NONE : replica.getAppendError();
   }
 
   /** Returns why a resolution must be refused, or NONE. Overload and a full disk are no reason. */
   public ErrorCode getResolutionError() {
     ErrorCode error = replica.getAppendError();
     if (error == ErrorCode.NOT_LEADER) {
-      return error;
+      return isAwaitingFirstCommit() ? ErrorCode.NONE : error;
     }
     return replica.hasQuorum() ? ErrorCode.NONE : ErrorCode.NO_QUORUM;
   }
@@ -257,7 +273,7 @@ public final class LeaderLog {
 
   private void flushBatches() {
     flushScheduled = false;
-    if (!active || !replica.isLeader() || replica.getTerm() != term) {
+    if (!active || !isTermCurrent()) {
       return;
     }
     if (metadata.isFenced() && !isSealed && !hold.isActive()) {

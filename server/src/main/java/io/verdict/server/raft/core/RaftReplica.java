@@ -498,7 +498,7 @@ public final class RaftReplica implements ReplicaContext {
   @Override
   public long appendEntryLazily(byte[] payload) {
     InvariantViolation.check(
-        serving, "Append on a replica that does not lead: groupId=%d", groupId);
+        role instanceof Leader, "Append on a replica that does not lead: groupId=%d", groupId);
     return ((Leader) role).appendEntry(LogEntry.Type.COMMAND, payload);
   }
 

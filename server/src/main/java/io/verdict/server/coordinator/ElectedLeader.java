@@ -1,0 +1,69 @@
+package io.verdict.server.coordinator;
+
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.coordinator.decision.TransactionRequest;
+import io.verdict.server.coordinator.format.LoggedCommit;
+import io.verdict.server.coordinator.format.ProducerEpoch;
+import io.verdict.server.coordinator.format.StateLogEntry;
+import io.verdict.server.coordinator.format.StateRecord;
+import io.verdict.server.coordinator.state.ShardState;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * A shard's leader before the first entry of its term has committed. Its state lacks the entries
+ * that it has inherited, so it decides only the transactions on which those have no bearing.
+ *
+ * @param inheritedIds the transactions that the inherited entries decide
+ * @param inheritedKeys the keys that they commit or close
+ */
+record ElectedLeader(
+    ShardLeader leader, Set<TransactionId> inheritedIds, Set<String> inheritedKeys) {
+
+  /** Returns whether no record of {@code tail} bears on more than one transaction and its key. */
+  static boolean canFollow(UnappliedTail tail) {
+    return tail.findRecords(StateRecord.class)
+        .allMatch(
+            record ->
+                record instanceof StateRecord.CommitBatch
+                    || record instanceof StateRecord.Commit
+                    || record instanceof StateRecord.Abort
+                    || record instanceof StateRecord.KeyClosure
+                    || record instanceof StateRecord.RenewProducer
+                    || record instanceof StateRecord.SetWallClock);
+  }
+
+  /** Requires {@link #canFollow}. */
+  static ElectedLeader createForTail(ShardLeader leader, UnappliedTail tail) {
+    Set<TransactionId> ids = new HashSet<>();
+    Set<String> keys = new HashSet<>();
+    for (StateLogEntry entry : tail.entries()) {
+      for (LoggedCommit commit : entry.listCommits()) {
+        ids.add(commit.transactionId());
+        if (commit.idempotencyKey() != null) {
+          keys.add(commit.idempotencyKey());
+        }
+      }
+    }
+    tail.findRecords(StateRecord.Abort.class).forEach(abort -> ids.add(abort.transactionId()));
+    tail.findRecords(StateRecord.KeyClosure.class).forEach(closure -> keys.add(closure.key()));
+    return new ElectedLeader(leader, ids, keys);
+  }
+
+  /** Returns whether {@code request} is a commit or an abort that may be handled now. */
+  boolean canDecide(TransactionRequest request, ShardState state) {
+    TransactionId id = request.id();
+    ProducerEpoch epoch = state.getOpenEpoch(id.producerId(), id.epoch());
+    boolean isUndecided =
+        epoch != null
+            && !epoch.isStored(id.sequence())
+            && epoch.getHeapDecision(id.sequence()) == null
+            && !inheritedIds.contains(id);
+    if (!isUndecided || !leader.log().isTermCurrent()) {
+      return false;
+    }
+    return request instanceof TransactionRequest.Commit commit
+        ? !commit.awaitsInquiry() && !inheritedKeys.contains(commit.idempotencyKey())
+        : request instanceof TransactionRequest.Abort;
+  }
+}
