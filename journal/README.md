@@ -32,6 +32,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Fault injection on real processes](decisions/fault-injection.md)
 - [Which cases after lost disks are outside the fault model](decisions/fault-model.md)
 - [Spacing the fsyncs](decisions/fsync-spacing.md)
+- [Ticks for writes](decisions/write-ticks.md)
 - [Who drives a commit](decisions/gateway.md)
 - [Audit, log positions, full disks and a review of the coordinator](decisions/hardening.md)
 - [One diagnosis for health, metrics, logs and the status page](decisions/health-diagnosis.md)

@@ -47,6 +47,17 @@ public interface EventLoop extends Clock, Executor {
 
   RandomGenerator getRandom();
 
+  /** Counts a client's request that could wait for a tick. It must be called on the loop. */
+  default void recordArrival() {}
+
+  /**
+   * Returns the time until the next tick, or 0 while too few requests arrive for ticks. Ticks
+   * follow the wall clock, so that those of all nodes coincide. It must be called on the loop.
+   */
+  default long getTickDelayNanos() {
+    return 0;
+  }
+
   /**
    * Returns the interval between iterations that this loop's event rate justifies, or 0. It must be
    * called on the loop.

@@ -37,6 +37,16 @@ public abstract class ForwardingLoop<L extends EventLoop> implements EventLoop {
   }
 
   @Override
+  public void recordArrival() {
+    loop.recordArrival();
+  }
+
+  @Override
+  public long getTickDelayNanos() {
+    return loop.getTickDelayNanos();
+  }
+
+  @Override
   public long getLoadIntervalNanos() {
     return loop.getLoadIntervalNanos();
   }

@@ -22,6 +22,7 @@ import io.verdict.protocol.security.Authenticator;
 import io.verdict.protocol.security.Credentials;
 import io.verdict.protocol.trace.Tracer;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -127,6 +128,20 @@ public final class NettyLoop implements EventLoop {
   @Override
   public PacketCounts getPacketCounts() {
     return network.getPacketCounts();
+  }
+
+  @Override
+  public void recordArrival() {
+    pacer.recordArrival();
+  }
+
+  @Override
+  public long getTickDelayNanos() {
+    if (pacer.getTickNanos() == 0) {
+      return 0;
+    }
+    Instant now = Instant.now().plusMillis(network.getWallClockOffsetMillis());
+    return pacer.getTickDelayNanos(TimeUnit.SECONDS.toNanos(now.getEpochSecond()) + now.getNano());
   }
 
   @Override

@@ -52,6 +52,47 @@ class LoopPacerTest {
     assertThat(pacer.getWaitNanos(0)).isLessThanOrEqualTo(1);
   }
 
+  @Test
+  void ticksOnlyWhileManyRequestsArrive() {
+    recordArrivals(1, IDLE_DELAY_NANOS);
+    assertThat(pacer.getTickDelayNanos(nowNanos)).isZero();
+    recordArrivals(7, IDLE_DELAY_NANOS);
+    assertThat(pacer.getTickNanos()).isEqualTo(4_000_000);
+    recordEvents(50, IDLE_DELAY_NANOS, 2000);
+    assertThat(pacer.getTickDelayNanos(nowNanos)).isZero();
+  }
+
+  @Test
+  void alignsTicksWithTheWallClock() {
+    recordArrivals(7, IDLE_DELAY_NANOS);
+    assertThat(pacer.getTickDelayNanos(41_000_000)).isEqualTo(3_000_000);
+    assertThat(pacer.getTickDelayNanos(43_500_000)).isEqualTo(500_000);
+  }
+
+  @Test
+  void replacesThePacingForLoadByTicks() {
+    recordArrivals(50, IDLE_DELAY_NANOS);
+    assertThat(pacer.getLoadIntervalNanos()).isZero();
+    assertThat(pacer.getWaitNanos(0)).isEqualTo(250_000);
+  }
+
+  @Test
+  void lengthensOnlyTheTicksWithFewArrivalsUnderContention() {
+    recordArrivals(2, CONTENDED_DELAY_NANOS);
+    assertThat(pacer.getTickNanos()).isEqualTo(16_000_000);
+    recordArrivals(10, CONTENDED_DELAY_NANOS);
+    assertThat(pacer.getTickNanos()).isEqualTo(4_000_000);
+  }
+
+  private void recordArrivals(int arrivalsPerMillisecond, long wakeUpDelayNanos) {
+    for (int millis = 0; millis < 2000; millis++) {
+      for (int count = 0; count < arrivalsPerMillisecond; count++) {
+        pacer.recordArrival();
+      }
+      recordEvents(arrivalsPerMillisecond, wakeUpDelayNanos, 1);
+    }
+  }
+
   private void recordEvents(int eventsPerMillisecond, long wakeUpDelayNanos, int durationMillis) {
     for (int millis = 0; millis < durationMillis; millis++) {
       nowNanos += 1_000_000;

@@ -98,6 +98,7 @@ public final class Gateway implements ClusterView.Listener {
       LoopContext context, ClusterClient cluster, int minRelayBrokerCount) {
     Gateway gateway = new Gateway(context, cluster, minRelayBrokerCount);
     MessageDispatcher dispatcher = context.dispatcher();
+    dispatcher.enableTicks(context.loop());
     dispatcher.register(AttachProducer.class, gateway::attachProducer);
     dispatcher.register(ProbeGateway.class, gateway::answerProbe);
     dispatcher.register(Forward.class, gateway::forwardToLeader);

@@ -7,13 +7,16 @@ import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.ConnectionHandler.CloseReason;
+import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.trace.Tracer;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Routes the messages of all of one event loop's connections, accepted or opened, by type. */
 public final class MessageDispatcher implements ConnectionHandler {
@@ -26,6 +29,8 @@ public final class MessageDispatcher implements ConnectionHandler {
 
   private BiPredicate<Connection, Message> clientGuard = (connection, message) -> true;
   private BiPredicate<Connection, Message> nodeGuard = (connection, message) -> true;
+
+  private @Nullable TickQueue tickQueue;
 
   /** Registers the only handler of a message record, or of every record of a sealed family. */
   public <T extends Message> void register(Class<T> type, BiConsumer<Connection, T> handler) {
@@ -52,6 +57,16 @@ public final class MessageDispatcher implements ConnectionHandler {
     nodeGuard = guard;
   }
 
+  /** Lets native producers' writes wait for the ticks of {@code loop}. */
+  public void enableTicks(EventLoop loop) {
+    tickQueue =
+        new TickQueue(
+            loop,
+            (connection, message) ->
+                dispatchClientMessage(
+                    connection, message, Objects.requireNonNull(handlers.get(message.getClass()))));
+  }
+
   public void addOpenListener(Consumer<Connection> listener) {
     openListeners.add(listener);
   }
@@ -72,7 +87,9 @@ public final class MessageDispatcher implements ConnectionHandler {
     boolean fromClient = connection.getPeer().node() == null;
     if (handler != null && !(fromClient && message instanceof Message.NodeOnly)) {
       if (fromClient) {
-        dispatchClientMessage(connection, message, handler);
+        if (tickQueue == null || !tickQueue.offerMessage(connection, message)) {
+          dispatchClientMessage(connection, message, handler);
+        }
       } else if (nodeGuard.test(connection, message)) {
         handler.accept(connection, message);
       }

@@ -41,6 +41,18 @@ final class MeteredLoop extends SimulatedLoop {
   }
 
   @Override
+  public void recordArrival() {
+    for (int count = 0; count < resources.scale; count++) {
+      pacer.recordArrival();
+    }
+  }
+
+  @Override
+  public long getTickDelayNanos() {
+    return pacer.getTickDelayNanos(simulator.getNowNanos());
+  }
+
+  @Override
   public long getLoadIntervalNanos() {
     return pacer.getLoadIntervalNanos();
   }

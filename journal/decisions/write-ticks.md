@@ -1,0 +1,46 @@
+# Ticks for writes
+
+## Problem
+
+[Pacing](event-loop-pacing.md) made every event loop wait between its iterations, and [the WAL](fsync-spacing.md) between its fsyncs. A checkout waited at each of
+its eight hops, and each wait merged only what arrived in that half millisecond. So most packets carried one or two writes, and each iteration ran all of the loop's code with cold caches.
+
+## Decision
+
+Writes wait once, where they enter the cluster. A busy partition leader holds native producers' writes until its next **tick** (`TickQueue`).
+Ticks are multiples of 4, 8 or 16 ms on the wall clock, so a checkout's three writes leave their leaders at the same moment. The appends, fsyncs, votes, decisions and
+fetch responses then form batches without further waits. So a loop with ticks iterates up to 16 times per tick, and its fsyncs are not spaced.
+
+| Rule in `LoopPacer` | Reason |
+|---|---|
+| Ticks start at 1,500 writes/s per loop, or at 500 under contention | Below that a tick merges too few |
+| Consecutive writes of one connection count once | A serial producer never waits, however wide its transactions are |
+| Writes above 8 KiB do not count | They fill packets by themselves. With them, the simulated overload with 20 KB records had a commit p99 of 506 ms, above its limit |
+| Contention doubles the tick, until it collects 24 writes | Longer ticks cost latency, so they need scarce processors |
+| The contention factor of the iterations is 4, not 15 | All loops wake at the tick, which inflates the measured contention |
+
+Nothing depends on the clocks' agreement. Skewed clocks only make a checkout wait for the latest of three ticks, and the controllers' batches smaller.
+
+## Measurements
+
+Five cores of a shared machine, JDK 25, one controller, and one event loop per node. A temporary switch changed the variant every 4 or 5 s within one run, twice for each row.
+CPU is in µs per checkout, without the compilers. Latency is the median of the seconds' p50 / p99 in ms. Every history check passed.
+
+| Setup | Variant | Latency | Servers | Consumers | Packets between nodes |
+|---|---|---|---|---|---|
+| 3 brokers, 6,000/s | no ticks | 6.3 / 10 | 274 | 85 | 2.9 |
+| | 2 ms, with the former pacing | 7.0 / 12 | 259 | 86 | 1.9 |
+| | 4 ms, with the former pacing | 7.5 / 12 | 233 | 74 | 1.1 |
+| | **4 ms, iterations of 0.25 ms, unspaced fsyncs** | 5.8 / 10 | 231 | 69 | 1.2 |
+| | 8 ms | 8.9 / 14 | 198 | 46 | 0.8 |
+| 12 brokers, 7,000/s | no ticks | 9.3 / 23 | 382 | 55 | 6.6 |
+| | 8 ms, iterations of 0.25 ms | 9.7 / 17 | 291 | 45 | 2.6 |
+| | 16 ms, iterations of 1 ms | 16.8 / 27 | 241 | 35 | 1.5 |
+| 18 brokers, 12,000/s, contended | no ticks | 52 / 91 | 227 | 30 | |
+| | the rules above, with a factor of 15 | 44 / 72 | 211 | 34 | |
+| | **the rules above** | 32 / 52 | 213 | 30 | |
+| 12 brokers, 11,000/s, delays of 0 to 50 ms | no ticks | 287 / 367 | 238 | 8 | |
+| | 4 ms | 283 / 352 | 253 | 9 | |
+| | 16 ms | 285 / 362 | 211 | 10 | |
+
+Random delays spread a tick's packets over time, so a short tick then costs CPU. A long one still limits the number of appends.

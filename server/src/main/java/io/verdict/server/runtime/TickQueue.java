@@ -1,0 +1,78 @@
+package io.verdict.server.runtime;
+
+import io.verdict.protocol.message.BrokerMessage.Write;
+import io.verdict.protocol.message.GatewayMessage.VotingWrite;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.EventLoop;
+import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds native producers' writes, in order, until the event loop's next tick. The writes of one
+ * tick then share every later packet and fsync without waiting again. See
+ * journal/decisions/write-ticks.md.
+ */
+final class TickQueue {
+  /** More writes would share nothing further. */
+  static final int MAX_HELD_BYTES = 1 << 20;
+
+  /** The cost of a larger write is that of its bytes, which a tick does not reduce. */
+  static final int MAX_COUNTED_BYTES = 8 << 10;
+
+  private static final int WRITE_OVERHEAD_BYTES = 256;
+
+  private final EventLoop loop;
+  private final BiConsumer<Connection, Message> handler;
+  private final ArrayDeque<Connection> connections = new ArrayDeque<>();
+  private final ArrayDeque<Message> messages = new ArrayDeque<>();
+  private EventLoop.@Nullable Timer timer;
+  private @Nullable Connection previousConnection;
+  private int heldBytes;
+
+  /** The handler of a voting write dispatches the nested write, which must not wait again. */
+  private boolean isReleasing;
+
+  TickQueue(EventLoop loop, BiConsumer<Connection, Message> handler) {
+    this.loop = loop;
+    this.handler = handler;
+  }
+
+  /** Returns false unless {@code message} is a write, which the handler gets now or at the tick. */
+  boolean offerMessage(Connection connection, Message message) {
+    Message content = message instanceof VotingWrite voting ? voting.write() : message;
+    if (isReleasing || !(content instanceof Write write)) {
+      return false;
+    }
+    // One producer may be waiting for each answer, and then a tick would merge nothing.
+    if (!connection.equals(previousConnection) && write.batch().length <= MAX_COUNTED_BYTES) {
+      previousConnection = connection;
+      loop.recordArrival();
+    }
+    connections.add(connection);
+    messages.add(message);
+    heldBytes += write.batch().length + WRITE_OVERHEAD_BYTES;
+    if (timer == null) {
+      long delayNanos = loop.getTickDelayNanos();
+      timer = delayNanos > 0 ? loop.schedule(delayNanos, this::releaseWrites) : null;
+    }
+    if (timer == null || heldBytes > MAX_HELD_BYTES) {
+      releaseWrites();
+    }
+    return true;
+  }
+
+  private void releaseWrites() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+    heldBytes = 0;
+    isReleasing = true;
+    while (!messages.isEmpty()) {
+      handler.accept(connections.remove(), messages.remove());
+    }
+    isReleasing = false;
+  }
+}
