@@ -2,6 +2,7 @@ package io.verdict.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage;
@@ -218,7 +219,9 @@ public final class ScriptedCluster implements ConnectionHandler {
   }
 
   private void receiveLeaderRequest(Requester producer, Message message) {
-    if (message instanceof VotingWrite voting) {
+    if (message instanceof RetriableWrite retriable) {
+      receiveLeaderRequest(producer, retriable.voting());
+    } else if (message instanceof VotingWrite voting) {
       receiveRequest(
           response -> countVote(producer, voting, (BrokerMessage.WriteResponse) response),
           voting.write());

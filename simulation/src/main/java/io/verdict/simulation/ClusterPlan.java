@@ -95,6 +95,7 @@ record ClusterPlan(
         context.random.nextInt(1, 5),
         defaults.maxClusterVersion(),
         /* minBalancedWriteRate= */ 1,
+        context.drawElement(List.of(1, defaults.minBrokersPerWithdrawal())),
         defaults.rackPreference());
   }
 

@@ -4,6 +4,15 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.testkit.simulator.SimulatedNetwork;
+import java.util.function.IntToLongFunction;
+import io.verdict.protocol.message.MessageCodec;
+import io.verdict.protocol.message.GatewayMessage.ClientRequest;
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
+import io.verdict.protocol.message.GatewayMessage.Forward;
+import io.verdict.testkit.history.Event.Result;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.ProposedAppointments;
 import io.verdict.protocol.metadata.PartitionMetadata;
@@ -35,6 +44,11 @@ class BrokerFailoverTest {
   private final SimulatedNode leader = scenario.cluster.nodes.get(partition.leaderId());
   private final int[] recordCounts = new int[PARTITION_COUNT];
   private final SimulatedProducer producer = scenario.openProducer();
+  private String gatewayHost = "";
+
+  /** Returns the delay of a first attempt's write to a group. */
+  private IntToLongFunction writeInterceptor = groupId -> 0;
+
   private long proposalNanos;
 
   @BeforeEach
@@ -47,17 +61,23 @@ class BrokerFailoverTest {
             .mapToObj(index -> new TopicPartition(TOPIC, index))
             .toList(),
         record -> recordCounts[record.partition()]++);
-    scenario.network.setDelay(HOP, HOP);
-    scenario.commitTransaction(producer);
-    scenario.runFor(ofSeconds(4));
-    assertThat(recordCounts).containsOnly(1);
     scenario.simulation.setInterceptor(
         (source, target, message) -> {
           if (message instanceof ProposedAppointments && proposalNanos == 0) {
             proposalNanos = scenario.context.getNowNanos();
           }
-          return 0;
+          if (message instanceof Forward && source.equals(producer.process.getHost())) {
+            gatewayHost = target;
+          }
+          return message instanceof ClientRequest request
+                  && MessageCodec.INSTANCE.decode(request.message()) instanceof RetriableWrite write
+              ? writeInterceptor.applyAsLong(write.voting().write().groupId())
+              : 0;
         });
+    scenario.network.setDelay(HOP, HOP);
+    scenario.commitTransaction(producer);
+    scenario.runFor(ofSeconds(4));
+    assertThat(recordCounts).containsOnly(1);
   }
 
   @Test
@@ -81,6 +101,57 @@ class BrokerFailoverTest {
 
     // The producer writes through its gateway.
     assertThat(countHopsUntil(() -> recordCounts[0] == 2)).isLessThanOrEqualTo(13);
+  }
+
+  /** Part 0 carries the commit request, and the parts are in the order of their partitions. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bystanderIsReadableThreeHopsAfterTheFailureIsDetected(boolean losesFirstPart) {
+    int failedIndex = losesFirstPart ? findPartitionIndex(0, 1) : findPartitionIndex(11, -1);
+    int sharedIndex = findPartitionIndex(6, 1);
+    pauseLeader(failedIndex);
+    CheckoutAttempt blocker = startCheckout(Api.COMMIT_RECORDS, failedIndex, sharedIndex);
+    scenario.runFor(ofMillis(1));
+    startCheckout(Api.COMMIT_RECORDS, sharedIndex);
+
+    // The fourth hop is the fetch response.
+    assertThat(countHopsUntil(() -> recordCounts[sharedIndex] == 2)).isLessThanOrEqualTo(4);
+    assertThat(countHopsUntil(() -> recordCounts[failedIndex] == 2)).isLessThanOrEqualTo(13);
+    scenario.runFor(ofSeconds(1));
+    assertThat(blocker.getProducerResult()).isEqualTo(Result.COMMITTED);
+    assertThat(recordCounts[sharedIndex]).isEqualTo(3);
+    assertThat(recordCounts[failedIndex]).isEqualTo(2);
+  }
+
+  @Test
+  void writeThatFollowsItsAttemptsAbortGetsTheOutcomeWithoutAnInquiry() {
+    int failedIndex = findPartitionIndex(0, 1);
+    int lateIndex = findPartitionIndex(9, 1);
+    int lateGroupId = getPartition(lateIndex).groupId();
+    int failedGroupId = getPartition(failedIndex).groupId();
+    // Without a resend of part 0, the votes are never complete.
+    writeInterceptor =
+        groupId ->
+            groupId == failedGroupId
+                ? SimulatedNetwork.Interceptor.DROP
+                : groupId == lateGroupId ? 6 * HOP.toNanos() : 0;
+    pauseLeader(failedIndex);
+
+    startCheckout(Api.COMMIT_RECORDS, failedIndex, findPartitionIndex(6, 1), lateIndex);
+
+    assertThat(countHopsUntil(() -> recordCounts[lateIndex] == 2)).isLessThanOrEqualTo(13);
+  }
+
+  @Test
+  void transactionThatItsProducerCannotRetryIsNotAborted() {
+    int failedIndex = findPartitionIndex(0, 1);
+    pauseLeader(failedIndex);
+
+    CheckoutAttempt attempt =
+        startCheckout(Api.KEYED_TRANSACTION, failedIndex, findPartitionIndex(6, 1));
+    scenario.waitUntil(ofSeconds(2), () -> !attempt.isPending());
+
+    assertThat(attempt.getProducerResult()).isEqualTo(Result.COMMITTED);
   }
 
   @Test
@@ -107,6 +178,16 @@ class BrokerFailoverTest {
   private PartitionMetadata getPartition(int index) {
     var metadata = scenario.cluster.getMetadata();
     return metadata.getPartition(metadata.getTopic(TOPIC).groupIds()[index]);
+  }
+
+  /** Returns the first partition from {@code startIndex} on that the gateway does not lead. */
+  private int findPartitionIndex(int startIndex, int step) {
+    String leaderHost = scenario.cluster.nodes.get(getPartition(startIndex).leaderId()).getHost();
+    return leaderHost.equals(gatewayHost) ? startIndex + step : startIndex;
+  }
+
+  private void pauseLeader(int partitionIndex) {
+    scenario.cluster.nodes.get(getPartition(partitionIndex).leaderId()).getProcess().pause();
   }
 
   private boolean hasSuccessor() {

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.client.Committed;
 import io.verdict.client.FinalOutcome;
 import io.verdict.protocol.message.ControllerMessage.Ping;
@@ -11,7 +12,7 @@ import io.verdict.protocol.message.GatewayMessage.AttachProducer;
 import io.verdict.protocol.message.GatewayMessage.ClientRequest;
 import io.verdict.protocol.message.GatewayMessage.ClientResponse;
 import io.verdict.protocol.message.GatewayMessage.Forward;
-import io.verdict.protocol.message.GatewayMessage.VotingWrite;
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.message.GatewayMessage.WriteVote;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
@@ -78,7 +79,7 @@ class GatewayTest {
         .isNotEmpty()
         .allMatch(
             forward ->
-                MessageCodec.INSTANCE.decode(((Forward) forward).message()) instanceof VotingWrite);
+                MessageCodec.INSTANCE.decode(((Forward) forward).message()) instanceof RetriableWrite);
   }
 
   @Test
@@ -188,7 +189,7 @@ class GatewayTest {
     measureCheckout();
     assertThat(messages).noneMatch(sent -> sent.message() instanceof ClientRequest);
 
-    dropFilter = sent -> sent.message() instanceof VotingWrite;
+    dropFilter = sent -> sent.message() instanceof RetriableWrite;
     assertThat(measureCheckout()).isLessThan(ofMillis(300));
   }
 
@@ -200,7 +201,7 @@ class GatewayTest {
     dropFilter =
         sent ->
             sent.source().equals(producerHost)
-                && (sent.message() instanceof VotingWrite || sent.message() instanceof Ping);
+                && (sent.message() instanceof RetriableWrite || sent.message() instanceof Ping);
 
     List<CheckoutAttempt> attempts = startCheckouts(50);
     scenario.runFor(ofMillis(800));

@@ -118,6 +118,18 @@ public sealed interface GatewayMessage extends Message {
   record VotingWrite(BrokerMessage.Write write, CommitPart part, ReturnAddress returnAddress)
       implements GatewayMessage {}
 
+  /**
+   * A voting write of an attempt that its producer repeats after an abort, so the shard may abort
+   * it when a broker fails. Wire version 4.
+   *
+   * @param firstGroupId the partition of part 0, whose commit request names the other partitions
+   */
+  @Tag(16)
+  record RetriableWrite(VotingWrite voting, int firstGroupId) implements GatewayMessage {
+    /** In place of a {@code firstGroupId}: the attempt is not retriable. */
+    public static final int NOT_RETRIABLE = 0;
+  }
+
   /** Where a shard sends its answer. Only the producer knows its {@code clientId}. */
   record ReturnAddress(int gatewayId, int loopIndex, long clientId) {}
 
@@ -155,7 +167,8 @@ public sealed interface GatewayMessage extends Message {
       ReturnAddress returnAddress,
       String principal,
       int wireVersion,
-      @TaggedField(0) int groupId)
+      @TaggedField(0) int groupId,
+      @TaggedField(1) int firstGroupId)
       implements GatewayMessage, NodeOnly {}
 
   /**
@@ -177,9 +190,8 @@ public sealed interface GatewayMessage extends Message {
     }
   }
 
-  /** An encoded commit request, with its sender. The vote's client id completes the address. */
-  record VotedRequest(
-      byte[] request, int gatewayId, int loopIndex, String principal, int wireVersion) {}
+  /** An encoded commit request, with its sender. */
+  record VotedRequest(byte[] request, String principal, int wireVersion) {}
 
   /**
    * A shard leader's outcomes for one event loop of a broker, in the layouts of {@link

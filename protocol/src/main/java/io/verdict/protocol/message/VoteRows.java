@@ -23,7 +23,10 @@ public final class VoteRows implements MessageBatcher {
   private static final int PART_COUNT = CLIENT_ID + 2;
   private static final int GROUP_ID = CLIENT_ID + 3;
   private static final int BASE_OFFSET = CLIENT_ID + 4;
-  private static final int ROW_LENGTH = CLIENT_ID + 5;
+  private static final int GATEWAY_ID = CLIENT_ID + 5;
+  private static final int LOOP_INDEX = CLIENT_ID + 6;
+  private static final int FIRST_GROUP_ID = CLIENT_ID + 7;
+  private static final int ROW_LENGTH = CLIENT_ID + 8;
 
   private final LongArrayList rows = new LongArrayList();
   private List<VotedRequest> requests = new ArrayList<>();
@@ -34,9 +37,10 @@ public final class VoteRows implements MessageBatcher {
     /** {@code request} is null unless {@code partIndex} is 0. */
     void handleVote(
         TransactionId id,
-        long clientId,
+        ReturnAddress returnAddress,
         int partIndex,
         int partCount,
+        int firstGroupId,
         int groupId,
         long baseOffset,
         @Nullable VotedRequest request);
@@ -49,12 +53,13 @@ public final class VoteRows implements MessageBatcher {
     rows.addLong(vote.part().count());
     rows.addLong(vote.groupId());
     rows.addLong(vote.baseOffset());
+    rows.addLong(vote.returnAddress().gatewayId());
+    rows.addLong(vote.returnAddress().loopIndex());
+    rows.addLong(vote.firstGroupId());
     if (vote.part().index() == 0) {
       requests.add(
           new VotedRequest(
               vote.part().commitRequest(),
-              vote.returnAddress().gatewayId(),
-              vote.returnAddress().loopIndex(),
               vote.principal(),
               vote.wireVersion()));
     }
@@ -83,9 +88,13 @@ public final class VoteRows implements MessageBatcher {
       int partIndex = (int) values[start + PART_INDEX];
       handler.handleVote(
           TransactionRow.readId(values, start),
-          values[start + CLIENT_ID],
+          new ReturnAddress(
+              (int) values[start + GATEWAY_ID],
+              (int) values[start + LOOP_INDEX],
+              values[start + CLIENT_ID]),
           partIndex,
           (int) values[start + PART_COUNT],
+          (int) values[start + FIRST_GROUP_ID],
           (int) values[start + GROUP_ID],
           values[start + BASE_OFFSET],
           partIndex == 0 ? batch.requests().get(requestIndex++) : null);
@@ -97,18 +106,19 @@ public final class VoteRows implements MessageBatcher {
     List<Message> votes = new ArrayList<>();
     readVotes(
         batch,
-        (id, clientId, partIndex, partCount, groupId, baseOffset, request) -> {
+        (id, returnAddress, partIndex, partCount, firstGroupId, groupId, baseOffset, request) -> {
           VotedRequest sender =
-              Objects.requireNonNullElse(request, new VotedRequest(new byte[0], 0, 0, "", 0));
+              Objects.requireNonNullElse(request, new VotedRequest(new byte[0], "", 0));
           votes.add(
               new WriteVote(
                   id,
                   new CommitPart(partIndex, partCount, sender.request()),
                   baseOffset,
-                  new ReturnAddress(sender.gatewayId(), sender.loopIndex(), clientId),
+                  returnAddress,
                   sender.principal(),
                   sender.wireVersion(),
-                  groupId));
+                  groupId,
+                  firstGroupId));
         });
     return votes;
   }

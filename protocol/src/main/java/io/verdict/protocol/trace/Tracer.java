@@ -1,5 +1,6 @@
 package io.verdict.protocol.trace;
 
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
@@ -76,6 +77,8 @@ public final class Tracer {
     }
     if (message instanceof Forward forward) {
       recordForward(Stage.WRITE_SENT, forward);
+    } else if (message instanceof RetriableWrite retriable) {
+      recordSend(retriable.voting());
     } else if (message instanceof VotingWrite voting) {
       recordSend(voting.write());
     } else if (message instanceof Write write) {
@@ -111,7 +114,7 @@ public final class Tracer {
   private static void recordVotes(Stage stage, VoteBatch batch) {
     VoteRows.readVotes(
         batch,
-        (id, clientId, partIndex, partCount, groupId, baseOffset, request) ->
+        (id, returnAddress, partIndex, partCount, firstGroupId, groupId, baseOffset, request) ->
             recordStage(stage, id, partIndex));
   }
 

@@ -1,5 +1,9 @@
 package io.verdict.protocol.trace;
 
+import io.verdict.protocol.message.Message;
+import java.util.stream.Stream;
+import java.util.List;
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.codec.MalformedDataException;
 import io.verdict.protocol.message.BrokerMessage.Write;
@@ -17,15 +21,17 @@ public record WritePrefix(byte family, byte tag, int groupId, TransactionId tran
   private static final int TYPE_BYTES = 2;
   private static final Write SAMPLE =
       new Write(0, new TransactionId(0, 0, 0, 0), 0, 0, 0, new byte[0]);
-  private static final byte[] ENCODED_WRITE = MessageCodec.INSTANCE.encode(SAMPLE);
-  private static final byte[] ENCODED_VOTING_WRITE =
-      MessageCodec.INSTANCE.encode(
-          new VotingWrite(SAMPLE, new CommitPart(0, 1, new byte[0]), new ReturnAddress(0, 0, 0)));
+  private static final VotingWrite VOTING_SAMPLE =
+      new VotingWrite(SAMPLE, new CommitPart(0, 1, new byte[0]), new ReturnAddress(0, 0, 0));
+  private static final List<byte[]> ENCODED_SAMPLES =
+      Stream.<Message>of(SAMPLE, VOTING_SAMPLE, new RetriableWrite(VOTING_SAMPLE, 0))
+          .map(MessageCodec.INSTANCE::encode)
+          .toList();
 
   /** Returns null unless {@code message} is a write. */
   static @Nullable WritePrefix decodeWrite(byte[] message) {
     try {
-      return hasTypeOf(message, ENCODED_WRITE) || hasTypeOf(message, ENCODED_VOTING_WRITE)
+      return ENCODED_SAMPLES.stream().anyMatch(sample -> hasTypeOf(message, sample))
           ? CODEC.decodePrefix(message)
           : null;
     } catch (MalformedDataException e) {

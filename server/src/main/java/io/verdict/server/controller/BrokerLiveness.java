@@ -112,6 +112,18 @@ final class BrokerLiveness {
     return sessions.values().stream().filter(BrokerSession::isUp).toList();
   }
 
+  /** Returns the registered brokers that are down, or demoted for their silence. */
+  List<Integer> listFailedBrokerIds() {
+    return sessions.values().stream()
+        .filter(
+            session ->
+                session.status == Status.DOWN
+                    || session.service.isDemotedFor(Impairment.Cause.UNRESPONSIVE))
+        .map(session -> session.identity.nodeId())
+        .filter(nodeId -> metadata.getBroker(nodeId) != null)
+        .toList();
+  }
+
   List<Impairment> listImpairments() {
     return listUpSessions().stream()
         .flatMap(

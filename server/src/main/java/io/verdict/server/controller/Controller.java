@@ -3,6 +3,7 @@ package io.verdict.server.controller;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.verdict.server.liveness.FailedBrokers;
 import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.ReplicaId;
@@ -41,6 +42,7 @@ public final class Controller {
   private static final int RETAINED_SEGMENT_COUNT = 3;
 
   private final LoopContext context;
+  private final FailedBrokers failedBrokers;
   private final ControllerConfig config;
   private final MetadataState state = new MetadataState();
   private final PartitionTraffic traffic = new PartitionTraffic(state.getImage());
@@ -54,6 +56,7 @@ public final class Controller {
   private final Replica replica;
 
   private @Nullable MetadataRestore restore;
+  private List<Integer> failedBrokerIds = List.of();
 
   /** Exists only while this node leads the metadata log. */
   private @Nullable MetadataLeader leader;
@@ -63,15 +66,18 @@ public final class Controller {
    *
    * @param initialVoters the metadata log's founding membership
    * @param leaderships shared with the node's state-log shards
+   * @param failedBrokers likewise
    */
   public Controller(
       LoopContext context,
       ReplicaHost host,
       List<ReplicaId> initialVoters,
       LeadershipRegistry leaderships,
+      FailedBrokers failedBrokers,
       ControllerConfig config) {
     this.context = context;
     this.config = config;
+    this.failedBrokers = failedBrokers;
     EventLoop loop = context.loop();
     timing = new ReplicationTiming(context.cluster().getTiming());
     liveness = new BrokerLiveness(loop, state.getImage(), config, timing, this::onLivenessChange);
@@ -172,8 +178,19 @@ public final class Controller {
   }
 
   private void onLivenessChange() {
+    reportNewFailures();
     if (leader != null) {
       leader.requestLeaderScan();
+    }
+  }
+
+  private void reportNewFailures() {
+    List<Integer> previousIds = failedBrokerIds;
+    failedBrokerIds = liveness.listFailedBrokerIds();
+    if (config.minBrokersPerWithdrawal() * failedBrokerIds.size() <= state.getImage().getBrokers().size()) {
+      failedBrokerIds.stream()
+          .filter(brokerId -> !previousIds.contains(brokerId))
+          .forEach(failedBrokers::reportFailure);
     }
   }
 

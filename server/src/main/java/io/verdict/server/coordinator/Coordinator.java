@@ -2,6 +2,7 @@ package io.verdict.server.coordinator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.verdict.server.liveness.FailedBrokers;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
@@ -116,6 +117,7 @@ public final class Coordinator {
       Worker.Factory workers,
       KeyValueStore.Factory stores,
       Consumer<Replica> leadershipListener,
+      FailedBrokers failedBrokers,
       LossPolicy lossPolicy,
       CoordinatorConfig config) {
     shardCount = description.shardCount();
@@ -148,7 +150,7 @@ public final class Coordinator {
     }
     setTargetVoters(description);
     registerTransactionHandlers(context.dispatcher());
-    new VoteCollector(context, brokers).registerHandlers();
+    new VoteCollector(context, brokers).registerHandlers(failedBrokers);
     long congestionDelayNanos =
         new TransactionTiming(context.cluster().getTiming()).getCongestionDelayNanos();
     context

@@ -1,5 +1,6 @@
 package io.verdict.server.gateway;
 
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.codec.MalformedDataException;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.CoordinatorMessage;
@@ -43,6 +44,7 @@ public final class RemoteClient implements Connection {
       Message message = MessageCodec.INSTANCE.decode(encoded);
       boolean isForwardable =
           message instanceof VotingWrite
+              || message instanceof RetriableWrite
               || message instanceof CoordinatorMessage
               || message instanceof BrokerMessage
               || message instanceof ProbeLeader;

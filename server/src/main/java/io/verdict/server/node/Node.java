@@ -1,5 +1,6 @@
 package io.verdict.server.node;
 
+import io.verdict.server.liveness.FailedBrokers;
 import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.NodeMessage.Founding;
@@ -85,6 +86,7 @@ public final class Node {
   private final Map<Integer, StateRecord.SettleTransactions> restoreSettlements;
   private final LeadershipRegistry leaderships;
   private final PointTracker.Point storedBackupPoint;
+  private final FailedBrokers failedBrokers = new FailedBrokers();
   private final NodeMemory memory;
   private final BrokerNode brokerNode;
   private final KafkaNode kafkaNode;
@@ -338,7 +340,7 @@ public final class Node {
       if (loopIndex == 0) {
         controller =
             new Controller(
-                context, raft, founding.controllers(), leaderships, components.controller());
+                context, raft, founding.controllers(), leaderships, failedBrokers, components.controller());
       }
 
       coordinator =
@@ -350,6 +352,7 @@ public final class Node {
               this::createStoreWorker,
               environment.stores(),
               leaderships.createListener(loop),
+              failedBrokers,
               lossPolicy,
               components.coordinator());
     }

@@ -15,6 +15,7 @@ import static io.verdict.protocol.security.ResourceType.IDEMPOTENCY_KEY;
 import static io.verdict.protocol.security.ResourceType.TOPIC;
 import static io.verdict.protocol.security.ResourceType.TRANSACTIONAL_ID;
 
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.AuditMessage.CommitEntry;
 import io.verdict.protocol.message.AuditMessage.DecisionStates;
@@ -125,7 +126,7 @@ public final class MessageGuard {
     allowAuthenticated(
         AttachProducer.class, DetachProducer.class, ProbeGateway.class, ProbeLeader.class);
     // The receiver of the nested request authorizes it.
-    allowAuthenticated(Forward.class, ForwardToLeaders.class, VotingWrite.class);
+    allowAuthenticated(Forward.class, ForwardToLeaders.class, VotingWrite.class, RetriableWrite.class);
     // The group coordinator checks the group, each topic and the producer epoch.
     allowAuthenticated(WriteOffsets.class);
     // This reads a log time and postpones an idle timeout.

@@ -2,6 +2,7 @@ package io.verdict.server.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.server.liveness.FailedBrokers;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.log.GroupIds;
@@ -193,7 +194,7 @@ final class ControllerCluster {
             new BrokerRegistration(context, store, getAddress(nodeId), "rack" + nodeId % 3);
       }
     } else if (loopIndex == 0) {
-      new Controller(context, host, voters, node.leaderships, config);
+      new Controller(context, host, voters, node.leaderships, new FailedBrokers(), config);
     } else {
       Consumer<Replica> listener = node.leaderships.createListener(loop);
       host.openReplica(SHARD_GROUP_ID, voters, replica -> new EmptyShard(replica, listener));

@@ -3,6 +3,7 @@ package io.verdict.server.coordinator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import io.verdict.protocol.ErrorCode;
@@ -208,7 +209,7 @@ final class SyntheticBroker {
         new ReturnAddress(gatewayId, 0, number),
         Peer.ANONYMOUS,
         Versions.LATEST,
-        schedule.groupIds()[schedule.getBrokerIndex(number, partIndex)]);
+        schedule.groupIds()[schedule.getBrokerIndex(number, partIndex)], RetriableWrite.NOT_RETRIABLE);
   }
 
   private void handleMessage(Connection connection, Message message) {

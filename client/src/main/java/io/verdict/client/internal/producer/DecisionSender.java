@@ -2,6 +2,8 @@ package io.verdict.client.internal.producer;
 
 import static java.util.Objects.requireNonNull;
 
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.client.RecordPosition;
 import io.verdict.client.internal.routing.GatewayClient;
 import io.verdict.protocol.ErrorCode;
@@ -64,9 +66,16 @@ final class DecisionSender {
     if (encodedCommit.length > CommitPart.MAX_REQUEST_BYTES || !transaction.markCommitSent()) {
       return;
     }
+    // Only a first attempt may be withdrawn, so that a call cannot starve.
+    boolean isRetriable =
+        transaction.getCommitCall() instanceof KeyedCommitCall call
+            && call.getAttemptCount() == 1
+            && view.getMetadata().getClusterVersion() >= Versions.V4;
+    int firstGroupId = isRetriable ? writes.get(0).groupId : RetriableWrite.NOT_RETRIABLE;
     for (int index = 0; index < writes.size(); index++) {
       byte[] request = index == 0 ? encodedCommit : NO_REQUEST;
       writes.get(index).commitPart = new CommitPart(index, writes.size(), request);
+      writes.get(index).firstGroupId = firstGroupId;
     }
     progress.votingWrites = writes;
     addRequest(transaction, commit);

@@ -1,5 +1,6 @@
 package io.verdict.client.internal.producer;
 
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.client.RecordPosition;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ final class Write {
 
   /** Not null if the acknowledgement is a vote, and arrives with the shard's answer. */
   @Nullable CommitPart commitPart;
+
+  /** See {@link RetriableWrite}. */
+  int firstGroupId = RetriableWrite.NOT_RETRIABLE;
 
   /** Null once the write is acknowledged or abandoned. */
   byte @Nullable [] batch;

@@ -3,6 +3,7 @@ package io.verdict.client.internal.producer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.client.internal.routing.GatewayClient;
 import io.verdict.client.internal.routing.LeaderConnections;
 import io.verdict.protocol.ErrorCode;
@@ -281,10 +282,14 @@ final class WriteSender {
               writes.getFirst().sequence,
               (int) Math.max(NANOSECONDS.toMillis(remainingNanos), 1),
               requireNonNull(write.batch));
-      Message request =
-          write.commitPart == null
-              ? message
-              : new VotingWrite(message, write.commitPart, view.getReturnAddress());
+      Message request = message;
+      if (write.commitPart != null) {
+        var voting = new VotingWrite(message, write.commitPart, view.getReturnAddress());
+        request =
+            write.firstGroupId == RetriableWrite.NOT_RETRIABLE
+                ? voting
+                : new RetriableWrite(voting, write.firstGroupId);
+      }
       if (connection == null) {
         view.sendToLeader(groupId, request);
       } else {

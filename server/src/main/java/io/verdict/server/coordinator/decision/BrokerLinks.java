@@ -7,7 +7,7 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.message.CoordinatorMessage.StableCommit;
 import io.verdict.protocol.message.GatewayMessage.ClientResponse;
-import io.verdict.protocol.message.GatewayMessage.VotedRequest;
+import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
 import io.verdict.protocol.message.GatewayMessage.WritesAcknowledged;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
@@ -22,7 +22,6 @@ import io.verdict.server.gateway.Gateway;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.PacedSender;
 import io.verdict.server.runtime.ShardPacketBudget;
-import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -79,22 +78,30 @@ public final class BrokerLinks {
    * Sends or drops the acknowledgement of a transaction's voting writes, and then {@code answer}.
    */
   void sendAnswer(
-      VotedRequest request, long clientId, TransactionId id, long[] baseOffsets, Message answer) {
-    Connection connection = findConnection(request.gatewayId(), request.loopIndex());
+      ReturnAddress address,
+      int wireVersion,
+      TransactionId id,
+      long[] baseOffsets,
+      Message answer) {
+    Connection connection = findConnection(address.gatewayId(), address.loopIndex());
     if (connection == null) {
       return;
     }
     if (answer instanceof StableCommit commit
         && commit.transactionId().equals(id)
         && connection.supportsVersion(Versions.V4)) {
-      sender.openBatch(connection).addCommit(clientId, baseOffsets, commit);
+      sender.openBatch(connection).addCommit(address.clientId(), baseOffsets, commit);
       return;
     }
-    for (Message message : List.of(new WritesAcknowledged(id, baseOffsets), answer)) {
-      byte[] encoded = MessageCodec.INSTANCE.encode(message, request.wireVersion());
-      if (encoded.length <= Gateway.MAX_NESTED_BYTES) {
-        sender.sendMessage(connection, new ClientResponse(clientId, encoded));
-      }
+    sendToProducer(address, wireVersion, new WritesAcknowledged(id, baseOffsets));
+    sendToProducer(address, wireVersion, answer);
+  }
+
+  void sendToProducer(ReturnAddress address, int wireVersion, Message message) {
+    Connection connection = findConnection(address.gatewayId(), address.loopIndex());
+    byte[] encoded = MessageCodec.INSTANCE.encode(message, wireVersion);
+    if (connection != null && encoded.length <= Gateway.MAX_NESTED_BYTES) {
+      sender.sendMessage(connection, new ClientResponse(address.clientId(), encoded));
     }
   }
 

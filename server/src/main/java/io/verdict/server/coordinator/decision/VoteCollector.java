@@ -2,6 +2,22 @@ package io.verdict.server.coordinator.decision;
 
 import static java.util.Objects.requireNonNull;
 
+import io.verdict.server.liveness.FailedBrokers;
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
+import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
+import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.cluster.ClusterView;
+import org.agrona.collections.IntHashSet;
+import java.util.stream.IntStream;
+import java.util.Arrays;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
+import io.verdict.protocol.message.CoordinatorMessage.CommitWithDeadline;
+import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
+import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import io.verdict.protocol.message.CoordinatorMessage;
@@ -28,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * Holds a commit request until each of its writes has a vote, and then dispatches it as if the
  * producer had sent it. Until then the request has no effect, so any of this state may be lost.
  */
-public final class VoteCollector {
+public final class VoteCollector implements ClusterView.Listener {
   /** Each gateway has its own tally, because the producer may no longer hear an earlier one. */
   private record TallyKey(TransactionId transactionId, long clientId) {
     @Override
@@ -54,6 +70,13 @@ public final class VoteCollector {
   /** Oldest first. */
   private final Map<TallyKey, Tally> tallies = new LinkedHashMap<>();
 
+  // The brokers that have failed since the latest change of the metadata, and their partitions.
+  private final IntHashSet failedBrokerIds = new IntHashSet();
+  private final IntHashSet leaderlessGroupIds = new IntHashSet();
+
+  /** The connection of the latest batch. */
+  private @Nullable Connection batchSource;
+
   /** The change in the tallies' size during a batch. The budget is shared between threads. */
   private long unreservedBytes;
 
@@ -63,7 +86,9 @@ public final class VoteCollector {
     this.budget = context.getBudget(MemoryUse.VOTE_TALLIES);
   }
 
-  public void registerHandlers() {
+  public void registerHandlers(FailedBrokers failedBrokers) {
+    failedBrokers.addListener(context.loop(), this::onBrokerFailure);
+    context.cluster().addListener(this);
     context.dispatcher().register(VoteBatch.class, this::countVotes);
     context
         .dispatcher()
@@ -80,6 +105,7 @@ public final class VoteCollector {
 
   private void countVotes(Connection partitionLeader, VoteBatch batch) {
     brokers.recordRelay(partitionLeader);
+    batchSource = partitionLeader;
     VoteRows.readVotes(batch, this::countVote);
     budget.reserveBytes(unreservedBytes);
     unreservedBytes = 0;
@@ -91,16 +117,17 @@ public final class VoteCollector {
 
   private void countVote(
       TransactionId id,
-      long clientId,
+      ReturnAddress returnAddress,
       int partIndex,
       int partCount,
+      int firstGroupId,
       int groupId,
       long baseOffset,
       @Nullable VotedRequest request) {
-    TallyKey key = new TallyKey(id, clientId);
+    TallyKey key = new TallyKey(id, returnAddress.clientId());
     Tally tally = tallies.get(key);
     if (tally == null) {
-      tally = new Tally(key, partCount);
+      tally = new Tally(key, returnAddress, partCount, firstGroupId);
       tallies.put(key, tally);
     } else if (tally.baseOffsets.length == partCount) {
       unreservedBytes -= tally.getSizeBytes();
@@ -112,6 +139,11 @@ public final class VoteCollector {
     if (tally.isComplete()) {
       unreservedBytes -= removeTally(key);
       tally.dispatchRequest();
+    } else if (tally.isWithdrawn) {
+      // The abort may have been pushed before this write, or not to this partition.
+      context
+          .dispatcher()
+          .onMessage(requireNonNull(batchSource), new InquireOutcome(groupId, id, null));
     }
   }
 
@@ -120,15 +152,111 @@ public final class VoteCollector {
     return requireNonNull(tallies.remove(key)).getSizeBytes();
   }
 
+  private void onBrokerFailure(int brokerId) {
+    failedBrokerIds.add(brokerId);
+    for (PartitionMetadata partition : context.cluster().getMetadata().getPartitions()) {
+      if (partition.leaderId() == brokerId) {
+        leaderlessGroupIds.add(partition.groupId());
+      }
+    }
+    withdrawCommits();
+  }
+
+  /** No producer knows the successors yet, so the attempts that have begun meanwhile wait too. */
+  @Override
+  public void onMetadataChange(int[] changedGroupIds) {
+    if (!failedBrokerIds.isEmpty()) {
+      withdrawCommits();
+      failedBrokerIds.clear();
+      leaderlessGroupIds.clear();
+    }
+  }
+
+  /**
+   * Aborts the retriable attempts that wait for a failed broker. They would otherwise hold back the
+   * readers of their other partitions until the failover has ended. See
+   * journal/decisions/withdrawn-attempts.md.
+   */
+  private void withdrawCommits() {
+    long maxStartNanos =
+        context.loop().getActiveNanos() - context.cluster().getTiming().getRoundTripNanos();
+    for (Tally tally : List.copyOf(tallies.values())) {
+      if (tally.firstGroupId == RetriableWrite.NOT_RETRIABLE || tally.isWithdrawn) {
+        continue;
+      }
+      int[] groupIds = tally.listParticipants();
+      // A failed gateway may have forwarded only some of the writes.
+      tally.isWithdrawn =
+          (failedBrokerIds.contains(tally.returnAddress.gatewayId())
+                  && tally.startNanos < maxStartNanos)
+              || Arrays.stream(groupIds)
+                  .anyMatch(
+                      id -> leaderlessGroupIds.contains(id) && !Ints.contains(tally.groupIds, id));
+      if (tally.isWithdrawn) {
+        var abort =
+            new AbortTransaction(tally.key.transactionId(), groupIds, AbortReason.WRITE_FAILED);
+        context.dispatcher().onMessage(new Withdrawal(tally.returnAddress), abort);
+      }
+    }
+  }
+
   private void expireTallies() {
     List.copyOf(Maps.filterValues(tallies, tally -> tally.isIdle).keySet())
         .forEach(key -> budget.releaseBytes(removeTally(key)));
     tallies.values().forEach(tally -> tally.isIdle = true);
   }
 
+  /**
+   * The requester of a withdrawal. It passes on only an abort: after any other answer the producer
+   * must keep waiting for its votes.
+   */
+  private final class Withdrawal implements Connection {
+    private final ReturnAddress returnAddress;
+
+    Withdrawal(ReturnAddress returnAddress) {
+      this.returnAddress = returnAddress;
+    }
+
+    @Override
+    public void send(Message message) {
+      if (message instanceof TransactionStatus status
+          && status.decision() instanceof Decision.Abort) {
+        brokers.sendToProducer(returnAddress, Versions.V4, status);
+      }
+    }
+
+    @Override
+    public boolean isOpen() {
+      return false;
+    }
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    /** A broker has admitted the voted writes, so the return address is that of their owner. */
+    @Override
+    public Peer getPeer() {
+      return new Peer(context.identity(), "", context.loopIndex(), context.loopCount(), Versions.V4);
+    }
+
+    @Override
+    public long getLastReceiveNanos() {
+      return context.loop().getActiveNanos();
+    }
+
+    @Override
+    public void close() {}
+  }
+
   /** The votes of one transaction and, once they are complete, the path to its producer. */
   final class Tally implements Connection {
     private final TallyKey key;
+    private final ReturnAddress returnAddress;
+
+    /** See {@link RetriableWrite}. */
+    private final int firstGroupId;
 
     // By part index. A vote of wire version 3 has no group id.
     private final int[] groupIds;
@@ -141,10 +269,14 @@ public final class VoteCollector {
     /** Has a bit for each part index with a vote. */
     private long votedParts;
 
+    private final long startNanos = requireNonNull(batchSource).getLastReceiveNanos();
     private boolean isIdle;
+    private boolean isWithdrawn;
 
-    private Tally(TallyKey key, int partCount) {
+    private Tally(TallyKey key, ReturnAddress returnAddress, int partCount, int firstGroupId) {
       this.key = key;
+      this.returnAddress = returnAddress;
+      this.firstGroupId = firstGroupId;
       groupIds = new int[partCount];
       baseOffsets = new long[partCount];
     }
@@ -170,6 +302,17 @@ public final class VoteCollector {
       return Long.bitCount(votedParts) == baseOffsets.length;
     }
 
+    /** Without the request, only the partitions of part 0 and of the votes are known. */
+    private int[] listParticipants() {
+      if (request != null
+          && RemoteClient.decodeRequest(request.request()) instanceof CommitWithDeadline dated) {
+        return dated.commit().participantGroupIds();
+      }
+      return IntStream.concat(IntStream.of(firstGroupId), Arrays.stream(groupIds))
+          .filter(GroupIds::isPartition)
+          .toArray();
+    }
+
     private void dispatchRequest() {
       VotedRequest voted = requireNonNull(request);
       peer = RemoteClient.createPeer(voted.principal(), voted.wireVersion());
@@ -188,7 +331,11 @@ public final class VoteCollector {
     @Override
     public void send(Message message) {
       brokers.sendAnswer(
-          requireNonNull(request), key.clientId(), key.transactionId(), baseOffsets, message);
+          returnAddress,
+          requireNonNull(request).wireVersion(),
+          key.transactionId(),
+          baseOffsets,
+          message);
     }
 
     /** No close event follows, so nothing may keep state for this connection. */

@@ -1,5 +1,6 @@
 package io.verdict.server.partition.transaction;
 
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
@@ -122,24 +123,31 @@ public final class VoteSender implements ClusterView.Listener {
 
   public void registerHandlers() {
     MessageDispatcher dispatcher = context.dispatcher();
-    // The dispatcher authorizes the nested write.
     dispatcher.register(
         VotingWrite.class,
+        (connection, request) -> dispatchWrite(connection, request, RetriableWrite.NOT_RETRIABLE));
+    dispatcher.register(
+        RetriableWrite.class,
         (connection, request) ->
-            dispatcher.onMessage(
-                new VotingConnection(
-                    this,
-                    connection,
-                    request.write().transactionId(),
-                    request.part(),
-                    request.returnAddress()),
-                request.write()));
-
+            dispatchWrite(connection, request.voting(), request.firstGroupId()));
     context.cluster().addListener(this);
     context
         .loop()
         .scheduleRepeating(
             context.cluster().getTiming().getRoundTripNanos(), this::removeDecidedVotes);
+  }
+
+  /** The dispatcher authorizes the nested write. */
+  private void dispatchWrite(Connection connection, VotingWrite request, int firstGroupId) {
+    var voting =
+        new VotingConnection(
+            this,
+            connection,
+            request.write().transactionId(),
+            request.part(),
+            request.returnAddress(),
+            firstGroupId);
+    context.dispatcher().onMessage(voting, request.write());
   }
 
   @Override
@@ -224,7 +232,8 @@ public final class VoteSender implements ClusterView.Listener {
       Connection producer,
       TransactionId transactionId,
       CommitPart part,
-      ReturnAddress returnAddress)
+      ReturnAddress returnAddress,
+      int firstGroupId)
       implements Connection {
     @Override
     public void send(Message message) {
@@ -239,7 +248,8 @@ public final class VoteSender implements ClusterView.Listener {
                 returnAddress,
                 peer.principal(),
                 peer.wireVersion(),
-                response.groupId()));
+                response.groupId(),
+                firstGroupId));
 
       } else {
         producer.send(message);
