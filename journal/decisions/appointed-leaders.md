@@ -70,3 +70,25 @@ an arbitrary moment, and met a rebalancing handover.
 The first two pointed at a real weakness: a reassignment removed a reachable voter while a target
 was unreachable, and so might have had no copy at all. A reachable voter is now removed only when
 every target has caught up. The cost is that a reassignment waits for a target that is down.
+
+## Fencing before the appointment commits
+
+A failover had nine sequential hops from the witnesses' reports to a replicated write: three to commit and publish the appointment, two to fence, two for the term's first entry, and two for the resent write.
+The metadata leader now sends its proposal to the appointee, which fences during those first three. It appends nothing before the commit, because a fence carries no vote: after a lost proposal another node may get the same term.
+
+A lost proposal also leaves a fenced partition without a leader for 2 s. So the appointee obeys only if it does not hear the current leader either, and planned moves are unchanged.
+
+Appending the resent writes behind the term's first entry would save the same two hops. It was not built, because the write path would have to work on a log that is not applied yet.
+Both together save little more, since the resent writes arrive after five hops. Merging the fence with the first entry is unsafe: two followers with different logs would each append an entry of the new term.
+
+Two changes shorten a Java consumer's path by two hops each. OffsetForLeaderEpoch confirms the leadership only for the current epoch, since an earlier one's end is final.
+And the consumer is prompted at once, while only its metadata request waits for the probe of the failed broker's rack.
+
+`StormModel` with 15 brokers, 600 checkouts/s and jitter; means over 10 faults, in ms after the fault.
+
+| | Pause, before | After | Kill, before | After |
+|---|---|---|---|---|
+| The successors serve | 483 | 428 | 313 | 252 |
+| Longest checkout | 895 | 846 | 746 | 681 |
+
+At 1,800/s and over six pauses, the longest checkout was 1,015 ms before, 949 with the early fence, and 881 without the confirmation too. The earlier prompt was not measured by itself.
