@@ -2,7 +2,6 @@ package io.verdict.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage;
@@ -17,6 +16,7 @@ import io.verdict.protocol.message.GatewayMessage.GatewayStatus;
 import io.verdict.protocol.message.GatewayMessage.LeaderResponse;
 import io.verdict.protocol.message.GatewayMessage.ProbeGateway;
 import io.verdict.protocol.message.GatewayMessage.QuorumLease;
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.message.GatewayMessage.RoutesChanged;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.GatewayMessage.WritesAcknowledged;

@@ -4,30 +4,30 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.verdict.testkit.simulator.SimulatedNetwork;
-import java.util.function.IntToLongFunction;
-import io.verdict.protocol.message.MessageCodec;
-import io.verdict.protocol.message.GatewayMessage.ClientRequest;
-import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
-import io.verdict.protocol.message.GatewayMessage.Forward;
-import io.verdict.testkit.history.Event.Result;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.ProposedAppointments;
+import io.verdict.protocol.message.GatewayMessage.ClientRequest;
+import io.verdict.protocol.message.GatewayMessage.Forward;
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
+import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.simulation.CheckoutAttempt.Script;
 import io.verdict.simulation.CheckoutAttempt.Target;
 import io.verdict.testkit.history.Event.Api;
 import io.verdict.testkit.history.Event.Intent;
+import io.verdict.testkit.history.Event.Result;
+import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Counts the sequential messages of a broker's failover. Every message takes {@link #HOP}, and the

@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.client.Committed;
 import io.verdict.client.FinalOutcome;
 import io.verdict.protocol.message.ControllerMessage.Ping;
@@ -13,6 +12,7 @@ import io.verdict.protocol.message.GatewayMessage.ClientRequest;
 import io.verdict.protocol.message.GatewayMessage.ClientResponse;
 import io.verdict.protocol.message.GatewayMessage.Forward;
 import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
+import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.GatewayMessage.WriteVote;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
@@ -79,7 +79,8 @@ class GatewayTest {
         .isNotEmpty()
         .allMatch(
             forward ->
-                MessageCodec.INSTANCE.decode(((Forward) forward).message()) instanceof RetriableWrite);
+                MessageCodec.INSTANCE.decode(((Forward) forward).message())
+                    instanceof RetriableWrite);
   }
 
   @Test

@@ -58,10 +58,7 @@ public final class VoteRows implements MessageBatcher {
     rows.addLong(vote.firstGroupId());
     if (vote.part().index() == 0) {
       requests.add(
-          new VotedRequest(
-              vote.part().commitRequest(),
-              vote.principal(),
-              vote.wireVersion()));
+          new VotedRequest(vote.part().commitRequest(), vote.principal(), vote.wireVersion()));
     }
   }
 

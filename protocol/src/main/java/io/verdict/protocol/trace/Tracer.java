@@ -1,11 +1,11 @@
 package io.verdict.protocol.trace;
 
-import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.message.GatewayMessage.Forward;
 import io.verdict.protocol.message.GatewayMessage.OutcomeBatch;
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.message.GatewayMessage.VoteBatch;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.GatewayMessage.WriteVote;

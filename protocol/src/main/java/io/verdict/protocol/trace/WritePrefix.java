@@ -1,18 +1,18 @@
 package io.verdict.protocol.trace;
 
-import io.verdict.protocol.message.Message;
-import java.util.stream.Stream;
-import java.util.List;
-import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.codec.MalformedDataException;
 import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
+import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The start of an encoded write, voting or not, which is read without copying its batch. */

@@ -3,7 +3,6 @@ package io.verdict.server.controller;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.verdict.server.liveness.FailedBrokers;
 import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.ReplicaId;
@@ -21,6 +20,7 @@ import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.timing.ReplicationTiming;
+import io.verdict.server.liveness.FailedBrokers;
 import io.verdict.server.raft.LogReader;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.ReplicaHost;
@@ -187,7 +187,8 @@ public final class Controller {
   private void reportNewFailures() {
     List<Integer> previousIds = failedBrokerIds;
     failedBrokerIds = liveness.listFailedBrokerIds();
-    if (config.minBrokersPerWithdrawal() * failedBrokerIds.size() <= state.getImage().getBrokers().size()) {
+    if (config.minBrokersPerWithdrawal() * failedBrokerIds.size()
+        <= state.getImage().getBrokers().size()) {
       failedBrokerIds.stream()
           .filter(brokerId -> !previousIds.contains(brokerId))
           .forEach(failedBrokers::reportFailure);

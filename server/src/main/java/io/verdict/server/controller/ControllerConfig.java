@@ -10,9 +10,9 @@ import java.time.Duration;
  * @param maxConcurrentReassignments how many partitions a drain or rebalance moves at a time
  * @param maxClusterVersion the highest cluster version that the metadata leader enables
  * @param minBalancedWriteRate the writes per second below which no broker counts as busy
- * @param minBrokersPerWithdrawal a failure aborts the retriable attempts that wait for it only while
- *     at most one in this many brokers has failed. Beyond that, most checkouts wait for a failed
- *     broker themselves, and their retries would only add to the successors' backlog
+ * @param minBrokersPerWithdrawal a failure aborts the retriable attempts that wait for it only
+ *     while at most one in this many brokers has failed. Beyond that, most checkouts wait for a
+ *     failed broker themselves, and their retries would only add to the successors' backlog
  */
 public record ControllerConfig(
     Duration preferredLeaderDelay,
@@ -22,11 +22,17 @@ public record ControllerConfig(
     int minBrokersPerWithdrawal,
     RackPreference rackPreference) {
   public static final ControllerConfig DEFAULT =
-      new ControllerConfig(Duration.ofSeconds(30), 4, Versions.LATEST, 1_000, 9, RackPreference.NONE);
+      new ControllerConfig(
+          Duration.ofSeconds(30), 4, Versions.LATEST, 1_000, 9, RackPreference.NONE);
 
   public ControllerConfig withSettings(int version, int writeRate) {
     return new ControllerConfig(
-        preferredLeaderDelay, maxConcurrentReassignments, version, writeRate, minBrokersPerWithdrawal, rackPreference);
+        preferredLeaderDelay,
+        maxConcurrentReassignments,
+        version,
+        writeRate,
+        minBrokersPerWithdrawal,
+        rackPreference);
   }
 
   public ControllerConfig withRackPreference(RackPreference preference) {

@@ -2,7 +2,6 @@ package io.verdict.server.coordinator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.verdict.server.liveness.FailedBrokers;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
@@ -81,6 +80,7 @@ import io.verdict.server.coordinator.key.KeyStoreUsage;
 import io.verdict.server.coordinator.store.RequestBudgets;
 import io.verdict.server.coordinator.store.ShardMemory;
 import io.verdict.server.coordinator.store.ShardStore;
+import io.verdict.server.liveness.FailedBrokers;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.ReplicaHost;
 import io.verdict.server.raft.StateMachine;

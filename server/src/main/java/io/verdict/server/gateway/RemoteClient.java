@@ -1,12 +1,12 @@
 package io.verdict.server.gateway;
 
-import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.codec.MalformedDataException;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.message.GatewayMessage.ClientIdentity;
 import io.verdict.protocol.message.GatewayMessage.ClientResponse;
 import io.verdict.protocol.message.GatewayMessage.ProbeLeader;
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;

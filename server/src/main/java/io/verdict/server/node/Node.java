@@ -1,6 +1,5 @@
 package io.verdict.server.node;
 
-import io.verdict.server.liveness.FailedBrokers;
 import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.NodeMessage.Founding;
@@ -35,6 +34,7 @@ import io.verdict.server.identity.ForeignNodes;
 import io.verdict.server.identity.RestoreMarker;
 import io.verdict.server.kafka.KafkaNode;
 import io.verdict.server.kafka.group.GroupNode;
+import io.verdict.server.liveness.FailedBrokers;
 import io.verdict.server.node.NodeConfig.Role;
 import io.verdict.server.partition.Broker;
 import io.verdict.server.partition.BrokerNode;
@@ -340,7 +340,12 @@ public final class Node {
       if (loopIndex == 0) {
         controller =
             new Controller(
-                context, raft, founding.controllers(), leaderships, failedBrokers, components.controller());
+                context,
+                raft,
+                founding.controllers(),
+                leaderships,
+                failedBrokers,
+                components.controller());
       }
 
       coordinator =

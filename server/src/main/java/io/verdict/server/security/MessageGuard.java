@@ -15,7 +15,6 @@ import static io.verdict.protocol.security.ResourceType.IDEMPOTENCY_KEY;
 import static io.verdict.protocol.security.ResourceType.TOPIC;
 import static io.verdict.protocol.security.ResourceType.TRANSACTIONAL_ID;
 
-import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.AuditMessage.CommitEntry;
 import io.verdict.protocol.message.AuditMessage.DecisionStates;
@@ -75,6 +74,7 @@ import io.verdict.protocol.message.GatewayMessage.Forward;
 import io.verdict.protocol.message.GatewayMessage.ForwardToLeaders;
 import io.verdict.protocol.message.GatewayMessage.ProbeGateway;
 import io.verdict.protocol.message.GatewayMessage.ProbeLeader;
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.HealthMessage.CallReport;
 import io.verdict.protocol.message.HealthMessage.FindTransactionalId;
@@ -126,7 +126,8 @@ public final class MessageGuard {
     allowAuthenticated(
         AttachProducer.class, DetachProducer.class, ProbeGateway.class, ProbeLeader.class);
     // The receiver of the nested request authorizes it.
-    allowAuthenticated(Forward.class, ForwardToLeaders.class, VotingWrite.class, RetriableWrite.class);
+    allowAuthenticated(
+        Forward.class, ForwardToLeaders.class, VotingWrite.class, RetriableWrite.class);
     // The group coordinator checks the group, each topic and the producer epoch.
     allowAuthenticated(WriteOffsets.class);
     // This reads a log time and postpones an idle timeout.

@@ -2,7 +2,6 @@ package io.verdict.server.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.verdict.server.liveness.FailedBrokers;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.log.GroupIds;
@@ -19,6 +18,7 @@ import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.timing.Timing;
+import io.verdict.server.liveness.FailedBrokers;
 import io.verdict.server.partition.BrokerConfig;
 import io.verdict.server.partition.BrokerNode;
 import io.verdict.server.raft.LogStore;

@@ -3,7 +3,6 @@ package io.verdict.server.coordinator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import io.verdict.protocol.ErrorCode;
@@ -18,6 +17,7 @@ import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import io.verdict.protocol.message.GatewayMessage.ClientResponse;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
 import io.verdict.protocol.message.GatewayMessage.OutcomeBatch;
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
 import io.verdict.protocol.message.GatewayMessage.WriteVote;
 import io.verdict.protocol.message.Message;
@@ -209,7 +209,8 @@ final class SyntheticBroker {
         new ReturnAddress(gatewayId, 0, number),
         Peer.ANONYMOUS,
         Versions.LATEST,
-        schedule.groupIds()[schedule.getBrokerIndex(number, partIndex)], RetriableWrite.NOT_RETRIABLE);
+        schedule.groupIds()[schedule.getBrokerIndex(number, partIndex)],
+        RetriableWrite.NOT_RETRIABLE);
   }
 
   private void handleMessage(Connection connection, Message message) {

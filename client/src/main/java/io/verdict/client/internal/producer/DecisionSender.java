@@ -2,8 +2,6 @@ package io.verdict.client.internal.producer;
 
 import static java.util.Objects.requireNonNull;
 
-import io.verdict.protocol.net.Versions;
-import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.client.RecordPosition;
 import io.verdict.client.internal.routing.GatewayClient;
 import io.verdict.protocol.ErrorCode;
@@ -14,9 +12,11 @@ import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommitWithDeadline;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.message.GatewayMessage.WritesAcknowledged;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.KeyAge;
 import io.verdict.protocol.transaction.TransactionId;

@@ -1,8 +1,8 @@
 package io.verdict.client.internal.producer;
 
-import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.client.RecordPosition;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import org.jspecify.annotations.Nullable;
 
 /** One batch of one transaction for one partition. Confined to the event loop. */

@@ -3,12 +3,12 @@ package io.verdict.client.internal.producer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.client.internal.routing.GatewayClient;
 import io.verdict.client.internal.routing.LeaderConnections;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.RetryScheduler;
 import io.verdict.protocol.message.BrokerMessage;
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Connection;

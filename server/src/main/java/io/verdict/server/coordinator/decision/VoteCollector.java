@@ -2,42 +2,42 @@ package io.verdict.server.coordinator.decision;
 
 import static java.util.Objects.requireNonNull;
 
-import io.verdict.server.liveness.FailedBrokers;
-import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
-import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
-import io.verdict.protocol.metadata.PartitionMetadata;
-import io.verdict.protocol.cluster.ClusterView;
-import org.agrona.collections.IntHashSet;
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import io.verdict.protocol.log.GroupIds;
-import io.verdict.protocol.net.Versions;
-import io.verdict.protocol.transaction.AbortReason;
-import io.verdict.protocol.transaction.Decision;
-import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
-import io.verdict.protocol.message.CoordinatorMessage.CommitWithDeadline;
-import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
-import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage;
+import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.CommitWithDeadline;
+import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
+import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
 import io.verdict.protocol.message.GatewayMessage.VoteBatch;
 import io.verdict.protocol.message.GatewayMessage.VotedRequest;
 import io.verdict.protocol.message.GatewayMessage.WriteVote;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.VoteRows;
+import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.PromiseLimits;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.format.LoggedCommit;
 import io.verdict.server.gateway.RemoteClient;
+import io.verdict.server.liveness.FailedBrokers;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MemoryBudget;
 import io.verdict.server.runtime.MemoryUse;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -238,7 +238,8 @@ public final class VoteCollector implements ClusterView.Listener {
     /** A broker has admitted the voted writes, so the return address is that of their owner. */
     @Override
     public Peer getPeer() {
-      return new Peer(context.identity(), "", context.loopIndex(), context.loopCount(), Versions.V4);
+      return new Peer(
+          context.identity(), "", context.loopIndex(), context.loopCount(), Versions.V4);
     }
 
     @Override

@@ -1,11 +1,11 @@
 package io.verdict.server.partition.transaction;
 
-import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage.WriteResponse;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.GatewayMessage.WriteVote;
