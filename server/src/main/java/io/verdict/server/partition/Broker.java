@@ -28,7 +28,7 @@ import io.verdict.runtime.Worker;
 import io.verdict.server.partition.compaction.CompactionQueue;
 import io.verdict.server.partition.deferral.DeferralScheduler;
 import io.verdict.server.partition.log.ReplicaSetBudgets;
-import io.verdict.server.partition.log.TailBuffer;
+
 import io.verdict.server.partition.producer.ProducerRegistry;
 import io.verdict.server.partition.read.MarkerReader;
 import io.verdict.server.partition.read.SearchQueue;
@@ -69,8 +69,8 @@ public final class Broker {
   /** Each update of the memory shares reads every partition of the cluster. */
   private static final long SHARE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** How often followers index their tails, and leaders expire sequence states. */
-  private static final long STATE_UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /** How often leaders expire sequence states. */
+  private static final long EXPIRATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final LoopContext loopContext;
   private final EventLoop loop;
@@ -93,7 +93,7 @@ public final class Broker {
   private final Set<Integer> archivingGroupIds = new TreeSet<>();
 
   private double maintenanceCredit;
-  private long nextStateUpdateNanos = Long.MIN_VALUE;
+  private long nextExpirationNanos = Long.MIN_VALUE;
   private boolean isMetadataCurrent;
   private boolean areSharesOutdated;
   private long nextShareUpdateNanos = Long.MIN_VALUE;
@@ -119,7 +119,7 @@ public final class Broker {
             loopContext.cluster(),
             config,
             new LoopBudget(loop, writeBudget),
-            new TailBuffer(),
+            
             loopContext.background(),
             stateBudgets,
             producers,
@@ -286,9 +286,9 @@ public final class Broker {
     context.monitor().runTimers(nowNanos);
     takeovers.runTimers(nowNanos);
     updateMemoryShares(nowNanos);
-    if (nowNanos >= nextStateUpdateNanos) {
-      nextStateUpdateNanos = nowNanos + STATE_UPDATE_INTERVAL_NANOS;
-      context.tails().indexTails();
+    if (nowNanos >= nextExpirationNanos) {
+      nextExpirationNanos = nowNanos + EXPIRATION_INTERVAL_NANOS;
+      
       expireSequences();
     }
     while (!leadersWithMarkers.isEmpty()) {

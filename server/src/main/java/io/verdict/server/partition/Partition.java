@@ -1,4 +1,5 @@
 package io.verdict.server.partition;
+import io.verdict.server.raft.EntryPrefetcher;
 
 import com.google.common.collect.Streams;
 import io.verdict.protocol.ErrorCode;
@@ -26,7 +27,6 @@ import io.verdict.server.partition.log.Retention;
 import io.verdict.server.partition.log.SegmentHeads;
 import io.verdict.server.partition.log.SourceOffsets;
 import io.verdict.server.partition.log.StateAccount;
-import io.verdict.server.partition.log.TailBuffer;
 import io.verdict.server.partition.log.WriteEntry;
 import io.verdict.server.partition.producer.SequenceState;
 import io.verdict.server.partition.read.PartitionReader;
@@ -63,7 +63,7 @@ public final class Partition {
   private final IdempotentExpiration idempotentExpiration;
   private final Machine machine;
 
-  /** On a follower, it lacks the entries of the {@link TailBuffer}. */
+  
   private PartitionState state;
 
   private @Nullable PartitionLeader leader;
@@ -93,7 +93,7 @@ public final class Partition {
     // The replica set is unknown until the metadata has arrived.
     this.stateAccount = new StateAccount(context.stateBudgets().getShare());
     this.state = new PartitionState(new byte[0], 0, 0);
-    this.machine = new Machine(context.tails());
+    this.machine = new Machine();
     this.segmentHeads = new SegmentHeads(replica);
     this.reader = new PartitionReader(this, replica, segmentHeads, context.searches());
     this.writeFinder = new WriteFinder(context.loop(), this);
@@ -124,7 +124,7 @@ public final class Partition {
 
   /** Returns the committed start offset, so no later leader reports a lower one. */
   public long getLogStartOffset() {
-    return getState().compactedLog.getStartOffset();
+    return state.compactedLog.getStartOffset();
   }
 
   /** Exceeds the log start offset while a deletion of this replica's segments is not committed. */
@@ -148,7 +148,7 @@ public final class Partition {
    */
   public long getDiscardedEndOffset() {
     long endOffset = sourceOffsets.discardedEndOffset();
-    return getState().compactedLog.getEndOffset() < endOffset ? endOffset : 0;
+    return state.compactedLog.getEndOffset() < endOffset ? endOffset : 0;
   }
 
   /** The checkpoint that deletes the segments below {@code startOffset} also stores that offset. */
@@ -170,7 +170,7 @@ public final class Partition {
    */
   public long findMissingOffset() {
     CompactedCopy copy =
-        new CompactedCopy(getState().compactedLog.toStoredForm(), getState().gaps, sourceOffsets);
+        new CompactedCopy(state.compactedLog.toStoredForm(), state.gaps, sourceOffsets);
     for (long index = replica.getAppliedIndex() + 1; index <= replica.getLastIndex(); index++) {
       LogEntry entry = Objects.requireNonNull(replica.getLogReader().getCachedEntry(index));
       if (entry.type() == LogEntry.Type.COMMAND) {
@@ -186,12 +186,12 @@ public final class Partition {
 
   /** Returns the first offset of an open transaction, or else the log end offset. */
   public long getLastStableOffset() {
-    return getState().getLastStableOffset();
+    return state.getLastStableOffset();
   }
 
   /** Returns the offset after the last record that is fsynced on a majority. */
   public long getLogEndOffset() {
-    return getState().getNextOffset();
+    return state.getNextOffset();
   }
 
   /**
@@ -207,7 +207,7 @@ public final class Partition {
   public EpochOffset findEpochEnd(int leaderEpoch) {
     return leaderEpoch >= getLeaderEpoch()
         ? new EpochOffset(getLeaderEpoch(), getLogEndOffset())
-        : getState().findEpochEnd(leaderEpoch);
+        : state.findEpochEnd(leaderEpoch);
   }
 
   public PartitionReader getReader() {
@@ -217,7 +217,7 @@ public final class Partition {
   /** Returns null unless this replica leads. */
   public @Nullable KeyedLog getKeyedLog() {
     PartitionLeader activeLeader = getLeader();
-    return activeLeader == null ? null : new KeyedLog(activeLeader, getState());
+    return activeLeader == null ? null : new KeyedLog(activeLeader, state);
   }
 
   /** Returns null unless this replica leads. */
@@ -268,13 +268,13 @@ public final class Partition {
    */
   public List<OpenTransaction> listOpenTransactions(int maxCount) {
     return describeTransactions(
-        Streams.stream(getState().getUndecidedTransactions()).limit(maxCount));
+        Streams.stream(state.getUndecidedTransactions()).limit(maxCount));
   }
 
   /** Reports whether this replica shows {@code id}, of Kafka's protocol V2, as open or aborted. */
   public void checkOpenOrAborted(TransactionId id, Consumer<Boolean> callback) {
-    PartitionTransaction transaction = getState().findTransaction(id);
-    SequenceState latest = getState().sequences.getState(id.producerId());
+    PartitionTransaction transaction = state.findTransaction(id);
+    SequenceState latest = state.sequences.getState(id.producerId());
     if (transaction != null) {
       callback.accept(transaction.status != PartitionTransaction.Status.COMMITTED);
     } else if (latest != null
@@ -290,8 +290,8 @@ public final class Partition {
   public List<OpenTransaction> listOldestAndKafkaTransactions(int oldestCount) {
     return describeTransactions(
         Stream.concat(
-            Streams.stream(getState().getUndecidedTransactions()).limit(oldestCount),
-            Streams.stream(getState().getUndecidedTransactions())
+            Streams.stream(state.getUndecidedTransactions()).limit(oldestCount),
+            Streams.stream(state.getUndecidedTransactions())
                 .skip(oldestCount)
                 .filter(transaction -> !transaction.isNative)));
   }
@@ -319,11 +319,7 @@ public final class Partition {
     return segmentHeads;
   }
 
-  /** Returns the state after every applied entry. */
   public PartitionState getState() {
-    if (leader == null) {
-      machine.indexEntries();
-    }
     return state;
   }
 
@@ -339,7 +335,7 @@ public final class Partition {
   }
 
   void setReplicaSet(int[] nodeIds) {
-    stateAccount.moveToShare(context.stateBudgets().getShare(nodeIds), getState());
+    stateAccount.moveToShare(context.stateBudgets().getShare(nodeIds), state);
   }
 
   /** Counts the current size of the state against its budgets. */
@@ -368,14 +364,14 @@ public final class Partition {
       retention.applyRetention(
           nowNanos / 1_000_000, context.loop().getWallClockMillis(), topicConfig);
     }
-    idempotentExpiration.sampleOffset(nowNanos, getState().getNextOffset());
+    idempotentExpiration.sampleOffset(nowNanos, state.getNextOffset());
     PartitionLeader activeLeader = getLeader();
     if (activeLeader != null) {
       activeLeader.cleaner.runMaintenance(getTopicConfig());
       activeLeader.sweepProducers(
           nowNanos,
           idempotentExpiration.getExpiredOffset(
-              getState().sequences.getSize(), stateAccount.needsProducerExpiration()));
+              state.sequences.getSize(), stateAccount.needsProducerExpiration()));
     }
   }
 
@@ -400,8 +396,8 @@ public final class Partition {
     if (committed && postponeCommit(transactionId)) {
       return;
     }
-    long previousStableOffset = getState().getLastStableOffset();
-    PartitionTransaction transaction = getState().recordOutcome(transactionId, committed);
+    long previousStableOffset = state.getLastStableOffset();
+    PartitionTransaction transaction = state.recordOutcome(transactionId, committed);
     if (transaction == null) {
       if (!committed) {
         context.monitor().recordEarlyAbort(transactionId);
@@ -419,7 +415,7 @@ public final class Partition {
    * active leader knows every entry that defers it.
    */
   private boolean postponeCommit(TransactionId transactionId) {
-    PartitionTransaction transaction = getState().findTransaction(transactionId);
+    PartitionTransaction transaction = state.findTransaction(transactionId);
     if (transaction == null || !transaction.isNative || !transaction.isOpen()) {
       return false;
     }
@@ -455,8 +451,7 @@ public final class Partition {
     notifyChange();
   }
 
-  private void applyWrite(long index, long term, WriteEntry write) {
-    long nowNanos = context.loop().getMonotonicNanos();
+  private void applyWrite(long index, long term, WriteEntry write) { long nowNanos = context.loop().getRecentNanos();
     PartitionTransaction opened = state.applyWrite(write, term, nowNanos);
 
     PartitionLeader writer = leader;
@@ -480,7 +475,7 @@ public final class Partition {
   }
 
   private void applyControlEntry(long term, ControlEntry entry) {
-    state.applyControlEntry(entry, term, context.loop().getMonotonicNanos());
+    state.applyControlEntry(entry, term, context.loop().getRecentNanos());
     if (entry instanceof ControlEntry.DropProducers
         || entry instanceof ControlEntry.ExpireProducers) {
       producerDropCount++;
@@ -494,38 +489,27 @@ public final class Partition {
   }
 
   /** The replica's callbacks, kept out of the partition's public methods. */
-  private final class Machine extends TailBuffer.Tail implements StateMachine {
+  private final class Machine implements StateMachine, EntryPrefetcher {
     /** A skip that this replica appended as a leader that did not serve yet. */
     private @Nullable AppendedSkip earlySkip;
 
     private record AppendedSkip(long term, long index, ControlEntry.SkipOffsets entry) {}
 
-    Machine(TailBuffer tails) {
-      super(tails);
-    }
+    
 
     Partition getPartition() {
       return Partition.this;
     }
 
-    @Override
-    protected PartitionState getIndexedState() {
-      return state;
-    }
+    @Override public long getNextOffset() { return state.getNextOffset(); }
 
-    @Override
-    protected void onIndexed() {
-      updateStateSize();
-    }
+@Override public long getMaxTimestamp() { return state.getMaxTimestamp(); }
+
+@Override public void prefetchEntries(List<LogEntry> commands) { state.prefetchEntries(commands); }
 
     @Override
     public void applyEntry(long index, long term, byte[] payload) {
-      if (leader == null) {
-        if (tryAddEntry(term, payload, context.loop().getMonotonicNanos())) {
-          return;
-        }
-        indexEntries();
-      }
+      
       if (ControlEntry.isControlEntry(payload)) {
         applyControlEntry(term, ControlEntry.decodeEntry(payload));
         if (leader != null) {
@@ -540,13 +524,13 @@ public final class Partition {
 
     @Override
     public byte[] createSnapshot() {
-      getState().enableSnapshotVersion2();
+      state.enableSnapshotVersion2();
       return attachSourceOffsets(state.createSnapshot(), sourceOffsets);
     }
 
     @Override
     public byte[] exportSnapshot(byte[] snapshot) {
-      CompactedLog log = getState().compactedLog;
+      CompactedLog log = state.compactedLog;
       long compactedEndOffset =
           log.hasChunks() ? PartitionSnapshot.decodeSnapshot(snapshot).base().nextOffset() : 0;
       // A leader's log has every deletion, and a recovery may have undone a reported one.
@@ -580,7 +564,6 @@ public final class Partition {
     @Override
     public void restoreSnapshot(long index, byte[] snapshot) {
       closeLeader(ErrorCode.NOT_LEADER);
-      indexEntries();
       state =
           new PartitionState(
               snapshot,
@@ -621,7 +604,7 @@ public final class Partition {
 
     @Override
     public void onLeadershipGained() {
-      leader = new PartitionLeader(context, replica, Partition.this, getState());
+      leader = new PartitionLeader(context, replica, Partition.this, state);
       if (earlySkip != null && earlySkip.term() == replica.getTerm()) {
         leader.trackSkip(earlySkip.index(), earlySkip.entry());
       }

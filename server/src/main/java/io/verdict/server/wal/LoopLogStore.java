@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class LoopLogStore implements LogStore {
   private record PendingSync(long syncNumber, long endPosition, long sizeBytes, long startNanos) {}
 
-  private final NodeStorage storage;
+  final SpaceBudget.Account spaceAccount;
+
+private final NodeStorage storage;
   private final EventLoop loop;
   private final WalWriter walWriter;
   private final SegmentStore segmentStore;
@@ -50,7 +52,7 @@ final class LoopLogStore implements LogStore {
       Checkpointer checkpointer,
       StorageConfig config,
       long cacheBytes) {
-    this.storage = storage;
+    this.storage = storage; this.spaceAccount = storage.getSpaceBudget().createAccount();
     this.loop = loop;
     this.walWriter = walWriter;
     this.segmentStore = segmentStore;
@@ -154,23 +156,21 @@ final class LoopLogStore implements LogStore {
 
   @Override
   public boolean hasReserveFor(long backlogBytes) {
-    return getSpaceBudget().hasReserveFor(backlogBytes);
+    return storage.getSpaceBudget().hasReserveFor(backlogBytes);
   }
 
   @Override
   public boolean hasReserveForCopy() {
-    return getSpaceBudget().hasReserveForCopy();
+    return storage.getSpaceBudget().hasReserveForCopy();
   }
 
-  SpaceBudget getSpaceBudget() {
-    return storage.getSpaceBudget();
-  }
+  
 
   void addRecord(WalRecord walRecord) {
     batch.add(walRecord);
     long sizeBytes = walRecord.getSize();
     batchBytes += sizeBytes;
-    getSpaceBudget().addPendingBytes(sizeBytes);
+    spaceAccount.addPendingBytes(sizeBytes);
     if (batchBytes >= config.chunkBytes()) {
       requestSync();
     }
@@ -224,7 +224,7 @@ final class LoopLogStore implements LogStore {
     while (!pendingSyncs.isEmpty() && pendingSyncs.element().endPosition() <= position) {
       PendingSync completed = pendingSyncs.remove();
       syncNumber = completed.syncNumber();
-      getSpaceBudget().completePendingBytes(completed.sizeBytes());
+      spaceAccount.completePendingBytes(completed.sizeBytes());
     }
     if (capture != null && capture.tryComplete(position)) {
       capture = null;

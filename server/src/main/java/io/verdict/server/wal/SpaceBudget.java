@@ -1,8 +1,11 @@
 package io.verdict.server.wal;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.List;
 
 import io.verdict.runtime.Disk;
 import java.io.IOException;
-import java.util.concurrent.atomic.LongAdder;
+
 
 /**
  * Decides what may use a node's disk reserve. It subtracts from the last sample of the free space
@@ -20,8 +23,7 @@ final class SpaceBudget {
   private record Usage(long availableBytes, long usedBytes) {}
 
   private final long reserveBytes;
-  private final LongAdder acceptedBytes = new LongAdder();
-  private final LongAdder completedBytes = new LongAdder();
+  private final List<Account> accounts = new CopyOnWriteArrayList<>();
   private volatile Sample sample;
 
   SpaceBudget(long reserveBytes) {
@@ -29,24 +31,30 @@ final class SpaceBudget {
     this.sample = new Sample(reserveBytes, 0, 0);
   }
 
+  /** One event loop's counters. With a single writer, an entry needs no atomic instruction. */
+static final class Account {
+  private final AtomicLong acceptedBytes = new AtomicLong();
+  private final AtomicLong completedBytes = new AtomicLong();
+
   /** Counts bytes that will be written to the WAL or to a segment. */
-  void addPendingBytes(long sizeBytes) {
-    acceptedBytes.add(sizeBytes);
-  }
+  void addPendingBytes(long sizeBytes) { acceptedBytes.setRelease(acceptedBytes.getPlain() + sizeBytes); }
 
   /** Reports that pending bytes were written or discarded. The next sample reflects it. */
-  void completePendingBytes(long sizeBytes) {
-    completedBytes.add(sizeBytes);
-  }
+  void completePendingBytes(long sizeBytes) { completedBytes.setRelease(completedBytes.getPlain() + sizeBytes); }
+}
+
+Account createAccount() { Account account = new Account(); accounts.add(account); return account; }
+
+private long sumAcceptedBytes() { return accounts.stream().mapToLong(account -> account.acceptedBytes.get()).sum(); }
 
   /** Samples and returns the usable bytes of {@code disk}. Calls must not overlap. */
   long sampleUsableBytes(Disk disk) throws IOException {
     // Read first, so that a concurrent write is counted twice rather than omitted.
-    long completedBeforeSample = completedBytes.sum();
+    long completedBeforeSample = accounts.stream().mapToLong(account -> account.completedBytes.get()).sum();
     long usableBytes = disk.getUsableBytes();
     Sample previous = sample;
     long baselineBytes =
-        previous.usableBytes < reserveBytes ? previous.baselineBytes : acceptedBytes.sum();
+        previous.usableBytes < reserveBytes ? previous.baselineBytes : sumAcceptedBytes();
     sample = new Sample(usableBytes, completedBeforeSample, baselineBytes);
     return usableBytes;
   }
@@ -73,7 +81,7 @@ final class SpaceBudget {
 
   private Usage getUsage() {
     Sample current = sample;
-    long totalBytes = acceptedBytes.sum();
+    long totalBytes = sumAcceptedBytes();
     return new Usage(
         current.usableBytes - (totalBytes - current.completedBytes),
         totalBytes - current.baselineBytes);

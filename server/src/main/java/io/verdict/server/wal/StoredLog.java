@@ -178,7 +178,7 @@ final class StoredLog implements GroupLog {
     long heapBytes = cache.removeFrom(index);
     if (heapBytes > 0) {
       budget.removeBytes(heapBytes);
-      store.getSpaceBudget().completePendingBytes(heapBytes);
+      store.spaceAccount.completePendingBytes(heapBytes);
     }
   }
 
@@ -191,7 +191,7 @@ final class StoredLog implements GroupLog {
     int heapBytes = EntryCache.getHeapSize(entry);
     budget.addBytes(heapBytes);
     // The heap size is an upper bound of the size in a segment.
-    store.getSpaceBudget().addPendingBytes(heapBytes);
+    store.spaceAccount.addPendingBytes(heapBytes);
   }
 
   @Override
@@ -205,7 +205,7 @@ final class StoredLog implements GroupLog {
         getLastIndex());
     markChanged();
     LogEntry entry = cache.applyNextEntry(nextOffset, maxTimestamp, budget.pagePool);
-    lastSegment.addEntry(entry, nextOffset, maxTimestamp, clock.getTimeMillis());
+    lastSegment.addEntry(entry, nextOffset, maxTimestamp, clock.convertToMillis(loop.getRecentNanos()));
     int heapBytes = EntryCache.getHeapSize(entry);
     bufferedHeapBytes += heapBytes;
     budget.addBufferedBytes(this, heapBytes, /* firstInChunk= */ bufferedHeapBytes == heapBytes);
@@ -237,7 +237,7 @@ final class StoredLog implements GroupLog {
 
   private void discardContents() {
     budget.removeBufferedBytes(this, bufferedHeapBytes);
-    store.getSpaceBudget().completePendingBytes(bufferedHeapBytes);
+    store.spaceAccount.completePendingBytes(bufferedHeapBytes);
     bufferedHeapBytes = 0;
     discardFrom(getAppliedIndex() + 1);
     discardThrough(getAppliedIndex());
@@ -386,7 +386,7 @@ final class StoredLog implements GroupLog {
       segment.markWritten(info);
       writtenIndex = info.getLastIndex();
     }
-    store.getSpaceBudget().completePendingBytes(heapBytes);
+    store.spaceAccount.completePendingBytes(heapBytes);
     budget.onChunkWritten(this, info.getLastIndex(), heapBytes);
   }
 

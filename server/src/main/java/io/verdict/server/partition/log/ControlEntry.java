@@ -17,10 +17,10 @@ public sealed interface ControlEntry {
   Codec<ControlEntry> CODEC = Codec.of(ControlEntry.class);
 
   /** Ends transactions. A marker for a transaction that is not open has no effect. */
-  @Tag(Markers.TAG)
+  @Tag(1)
   record Markers(List<TransactionId> committed, List<TransactionId> aborted)
       implements ControlEntry {
-    private static final int TAG = 1;
+    
   }
 
   /**
@@ -94,17 +94,7 @@ public sealed interface ControlEntry {
   }
 
   static ControlEntry decodeEntry(byte[] payload) {
-    return decodeEntry(payload, 0, payload.length);
-  }
-
-  static ControlEntry decodeEntry(byte[] bytes, int start, int length) {
-    return CODEC.decode(bytes, start + 1, length - 1);
-  }
-
-  /** Tells from the tag, without decoding, whether a control entry is {@link Markers}. */
-  static boolean isMarkers(byte[] payload) {
-    return payload[1] == Markers.TAG;
-  }
+    return CODEC.decode(payload, 1, payload.length - 1); }
 
   default byte[] encodeEntry() {
     byte[] body = CODEC.encode(this, Versions.LATEST);

@@ -1,4 +1,5 @@
 package io.verdict.server.partition.log;
+import io.verdict.protocol.log.LogEntry;
 
 import com.google.common.collect.Iterables;
 import io.verdict.protocol.InvariantViolation;
@@ -25,7 +26,12 @@ import org.jspecify.annotations.Nullable;
  * has learned ahead of their markers. An outcome never changes, so using it early is safe.
  */
 public final class PartitionState {
-  public final SequenceTable sequences;
+  private static final int CACHE_LINE_BYTES = 64;
+
+/** The processor prefetches the rest of a longer entry by itself. */
+private static final int MAX_PREFETCH_BYTES = 1024;
+
+public final SequenceTable sequences;
   public final AbortedBatches abortedBatches;
   public final KeyedRecords keyedRecords;
   public final CompactedLog compactedLog;
@@ -55,6 +61,9 @@ public final class PartitionState {
 
   private long minTimedSequence;
   private boolean usesSnapshotVersion2;
+
+@SuppressWarnings("UnusedVariable") // Without it, the compiler would remove the prefetching loads.
+private long prefetchedSum;
 
   /**
    * Restores {@code snapshotData}. The time for which a transaction has been open since the log
@@ -160,7 +169,26 @@ public final class PartitionState {
         : PartitionSnapshot.CODEC.encode(snapshot, Versions.LATEST);
   }
 
-  /**
+  /** Loads each command, and the sequence state of each write, into the processor's cache. */
+  public void prefetchEntries(List<LogEntry> commands) {
+    long sum = 0;
+    for (int index = 0; index < commands.size(); index++) {
+      byte[] payload = commands.get(index).payload();
+      int endPosition = Math.min(payload.length, MAX_PREFETCH_BYTES);
+      for (int position = 0; position < endPosition; position += CACHE_LINE_BYTES) {
+        sum += payload[position];
+      }
+    }
+    for (int index = 0; index < commands.size(); index++) {
+      byte[] payload = commands.get(index).payload();
+      if (!ControlEntry.isControlEntry(payload)) {
+        sum += sequences.prefetchState(new WriteEntry(payload).getProducerId());
+      }
+    }
+    prefetchedSum = sum;
+  }
+
+/**
    * Applies a write.
    *
    * @return the transaction that it opened, or null
@@ -176,7 +204,7 @@ public final class PartitionState {
       leaderEpochs.add(new EpochOffset(Math.toIntExact(term), baseOffset));
     }
     WriteKind kind = write.getKind();
-    long skippedCount = kind.isSequenced() ? advanceSequence(write, kind) : 0;
+    long skippedCount = kind.isSequenced() ? sequences.advanceState(write.getProducerId(), write.getEpoch(), write.getSequence(), kind.getSequenceCount(write.getRecordCount()), baseOffset, kind.isTimed(write.getSequence())) : 0;
     if (kind == WriteKind.MOVED) {
       moveBatch(write, term, nowNanos);
       return null;
@@ -199,27 +227,7 @@ public final class PartitionState {
     }
   }
 
-  /** Returns how many sequences {@code write} skips after its epoch's previous write. */
-  private long advanceSequence(WriteEntry write, WriteKind kind) {
-    long producerId = write.getProducerId();
-    int epoch = write.getEpoch();
-    long sequence = write.getSequence();
-    SequenceState previous = sequences.getState(producerId);
-    InvariantViolation.check(
-        previous == null
-            || epoch > previous.epoch()
-            || (epoch == previous.epoch() && sequence >= previous.nextSequence()),
-        "Duplicate or fenced write in the log: producerId=%d, epoch=%d, sequence=%d",
-        producerId,
-        epoch,
-        sequence);
-    int sequenceCount = kind.getSequenceCount(write.getRecordCount());
-    sequences.putState(
-        producerId,
-        SequenceState.advanceState(previous, epoch, sequence, sequenceCount, write.getBaseOffset()),
-        kind.isTimed(sequence));
-    return previous == null || previous.epoch() != epoch ? 0 : sequence - previous.nextSequence();
-  }
+  
 
   private @Nullable PartitionTransaction addToTransaction(
       WriteEntry write, long skippedCount, long term, long nowNanos) {

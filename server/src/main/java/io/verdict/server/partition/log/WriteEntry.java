@@ -24,8 +24,7 @@ final class WriteEntry {
   private static final int TIMEOUT_MILLIS = 30;
   private static final int BATCH = 34;
 
-  /** The entry's header and that of its batch. */
-  static final int HEADER_BYTES = BATCH + RecordBatches.RECORDS;
+  
 
   private static final WriteKind[] KINDS = WriteKind.values();
 
@@ -36,26 +35,9 @@ final class WriteEntry {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   private final byte[] payload;
-  private final int start;
-  private final int length;
+  
 
-  public WriteEntry(byte[] payload) {
-    this(payload, 0, payload.length);
-  }
-
-  private WriteEntry(byte[] payload, int start, int length) {
-    this.payload = payload;
-    this.start = start;
-    this.length = length;
-  }
-
-  /**
-   * Returns a view of the first {@link #HEADER_BYTES} of an entry of {@code length} bytes. Its
-   * batch must not be read or copied.
-   */
-  static WriteEntry wrapHeader(byte[] bytes, int start, int length) {
-    return new WriteEntry(bytes, start, length);
-  }
+public WriteEntry(byte[] payload) { this.payload = payload; }
 
   /** Returns the write in {@code entry}, or null if it is another kind of entry. */
   public static @Nullable WriteEntry findWrite(LogEntry entry) {
@@ -103,39 +85,41 @@ final class WriteEntry {
   }
 
   public WriteKind getKind() {
-    return KINDS[payload[start]];
+    return KINDS[payload[0]];
   }
 
   public long getProducerId() {
-    return (long) LONGS.get(payload, start + PRODUCER_ID);
+    return (long) LONGS.get(payload, PRODUCER_ID);
   }
 
-  public int getEpoch() {
-    return (int) INTS.get(payload, start + EPOCH);
+  
+
+public int getEpoch() {
+    return (int) INTS.get(payload, EPOCH);
   }
 
   public TransactionId getTransactionId() {
     return new TransactionId(
         getProducerId(),
         getEpoch(),
-        Byte.toUnsignedInt(payload[start + SHARD]),
-        (long) LONGS.get(payload, start + TRANSACTION_SEQUENCE));
+        Byte.toUnsignedInt(payload[SHARD]),
+        (long) LONGS.get(payload, TRANSACTION_SEQUENCE));
   }
 
   public long getSequence() {
-    return (long) LONGS.get(payload, start + SEQUENCE);
+    return (long) LONGS.get(payload, SEQUENCE);
   }
 
   int getTimeoutMillis() {
-    return (int) INTS.get(payload, start + TIMEOUT_MILLIS);
+    return (int) INTS.get(payload, TIMEOUT_MILLIS);
   }
 
   public long getBaseOffset() {
-    return (long) LONGS.get(payload, start + BATCH + RecordBatches.BASE_OFFSET);
+    return (long) LONGS.get(payload, BATCH + RecordBatches.BASE_OFFSET);
   }
 
   public int getRecordCount() {
-    return (int) INTS.get(payload, start + BATCH + RecordBatches.RECORD_COUNT);
+    return (int) INTS.get(payload, BATCH + RecordBatches.RECORD_COUNT);
   }
 
   /** Returns the offset after the last record. */
@@ -144,11 +128,11 @@ final class WriteEntry {
   }
 
   long getMaxTimestamp() {
-    return (long) LONGS.get(payload, start + BATCH + RecordBatches.MAX_TIMESTAMP);
+    return (long) LONGS.get(payload, BATCH + RecordBatches.MAX_TIMESTAMP);
   }
 
   public int getBatchSize() {
-    return length - BATCH;
+    return payload.length - BATCH;
   }
 
   /** Returns the batch without copying it. */

@@ -1,4 +1,5 @@
 package io.verdict.server.partition.producer;
+import io.verdict.protocol.InvariantViolation;
 
 import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
@@ -64,12 +65,11 @@ public final class SequenceTable {
     int index = 0;
     for (int slot = 0; slot < slots.length; slot += SLOT_LENGTH) {
       if (isOccupied(slot)) {
-        SequenceState state = readSlot(slot);
         values[index++] = slots[slot];
-        values[index++] = state.epoch() | (isTimed(slot) ? ENCODED_TIMED_BIT : 0);
-        values[index++] = state.firstSequence();
-        values[index++] = state.nextSequence() - state.firstSequence();
-        values[index++] = state.lastBaseOffset();
+values[index++] = getEpoch(slot) | (isTimed(slot) ? ENCODED_TIMED_BIT : 0);
+values[index++] = slots[slot + NEXT_SEQUENCE] - getRunLength(slot);
+values[index++] = getRunLength(slot);
+values[index++] = slots[slot + LAST_BASE_OFFSET];
       }
     }
     return values;
@@ -97,22 +97,45 @@ public final class SequenceTable {
    * also those of earlier epochs.
    */
   public void putState(long producerId, SequenceState state, boolean hasTimedSequence) {
-    int slot = findSlot(producerId);
-    boolean isTimed =
-        hasTimedSequence
-            && (!isOccupied(slot)
-                || (isTimed(slot) && state.nextSequence() >= slots[slot + NEXT_SEQUENCE]));
-    if (!isOccupied(slot) && isOverloaded(++size)) {
-      resizeSlots();
-      slot = findSlot(producerId);
-    }
-    long runLength = Math.min(state.nextSequence() - state.firstSequence(), Integer.MAX_VALUE);
-    slots[slot] = producerId;
-    slots[slot + EPOCH_AND_RUN] =
-        (long) state.epoch() << 32 | (isTimed ? TIMED_BIT : 0) | runLength;
-    slots[slot + NEXT_SEQUENCE] = state.nextSequence();
-    slots[slot + LAST_BASE_OFFSET] = state.lastBaseOffset();
+    writeSlot(findSlot(producerId), producerId, state.epoch(), state.nextSequence() - state.firstSequence(), state.nextSequence(), state.lastBaseOffset(), hasTimedSequence);
+}
+
+/**
+ * Stores the result of {@link SequenceState#advanceState} for an applied write, without an object.
+ *
+ * @return how many sequences the write skips after its epoch's previous write
+ */
+public long advanceState(long producerId, int epoch, long sequence, int sequenceCount, long baseOffset, boolean hasTimedSequence) {
+  int slot = findSlot(producerId);
+  long skippedCount = 0;
+  long runLength = sequenceCount;
+  if (isOccupied(slot) && epoch <= getEpoch(slot)) {
+    skippedCount = sequence - slots[slot + NEXT_SEQUENCE];
+    InvariantViolation.check(epoch == getEpoch(slot) && skippedCount >= 0, "Duplicate or fenced write in the log: producerId=%d, epoch=%d, sequence=%d", producerId, epoch, sequence);
+    runLength += skippedCount == 0 ? getRunLength(slot) : 0;
   }
+  writeSlot(slot, producerId, epoch, runLength, sequence + sequenceCount, baseOffset, hasTimedSequence);
+  return skippedCount;
+}
+
+private void writeSlot(int foundSlot, long producerId, int epoch, long runLength, long nextSequence, long lastBaseOffset, boolean hasTimedSequence) {
+  int slot = foundSlot;
+  boolean isTimed = hasTimedSequence && (!isOccupied(slot) || (isTimed(slot) && nextSequence >= slots[slot + NEXT_SEQUENCE]));
+  if (!isOccupied(slot) && isOverloaded(++size)) {
+    resizeSlots();
+    slot = findSlot(producerId);
+  }
+  slots[slot] = producerId;
+  slots[slot + EPOCH_AND_RUN] = (long) epoch << 32 | (isTimed ? TIMED_BIT : 0) | Math.min(runLength, Integer.MAX_VALUE);
+  slots[slot + NEXT_SEQUENCE] = nextSequence;
+  slots[slot + LAST_BASE_OFFSET] = lastBaseOffset;
+}
+
+/** Reads the first two slots in which a producer's state may be, and returns an arbitrary value. */
+public long prefetchState(long producerId) {
+  int slot = getHomeSlot(producerId);
+  return slots[slot] + slots[getNextSlot(slot) + NEXT_SEQUENCE];
+}
 
   public void removeState(long producerId) {
     int slot = findSlot(producerId);
@@ -178,14 +201,12 @@ public final class SequenceTable {
   }
 
   private SequenceState readSlot(int slot) {
-    long epochAndRun = slots[slot + EPOCH_AND_RUN];
     long nextSequence = slots[slot + NEXT_SEQUENCE];
-    return new SequenceState(
-        (int) (epochAndRun >>> 32),
-        nextSequence - (epochAndRun & Integer.MAX_VALUE),
-        nextSequence,
-        slots[slot + LAST_BASE_OFFSET]);
-  }
+return new SequenceState(getEpoch(slot), nextSequence - getRunLength(slot), nextSequence, slots[slot + LAST_BASE_OFFSET]); }
+
+private int getEpoch(int slot) { return (int) (slots[slot + EPOCH_AND_RUN] >>> 32); }
+
+private long getRunLength(int slot) { return slots[slot + EPOCH_AND_RUN] & Integer.MAX_VALUE; }
 
   /** A stored state follows at least one write, so its next sequence is positive. */
   private boolean isOccupied(int slot) {
@@ -208,8 +229,9 @@ public final class SequenceTable {
     return slot + SLOT_LENGTH == slots.length ? 0 : slot + SLOT_LENGTH;
   }
 
-  private int findSlot(long producerId) {
-    int slot = Math.floorMod(Hashing.hash(producerId), slots.length / SLOT_LENGTH) * SLOT_LENGTH;
+  private int getHomeSlot(long producerId) { return Math.floorMod(Hashing.hash(producerId), slots.length / SLOT_LENGTH) * SLOT_LENGTH; }
+
+private int findSlot(long producerId) { int slot = getHomeSlot(producerId);
     while (isOccupied(slot) && slots[slot] != producerId) {
       slot = getNextSlot(slot);
     }

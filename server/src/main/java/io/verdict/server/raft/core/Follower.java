@@ -1,4 +1,6 @@
 package io.verdict.server.raft.core;
+import io.verdict.server.raft.EntryPrefetcher;
+import java.util.ArrayList;
 
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
@@ -44,13 +46,13 @@ final class Follower implements Role {
 
   private boolean isClosed;
   private long leaderCommitIndex;
-  private @Nullable StagedEntry lastStagedEntry;
+  private @Nullable List<LogEntry> stagedEntries;
 
   // These describe the follower's element of BatchReceiver's queue; stagedBytes is 0 without one.
   long firstStagedNanos;
   long stagedBytes;
 
-  private record StagedEntry(LogEntry entry, @Nullable StagedEntry previous) {}
+  
 
   Follower(RaftHost host, RaftReplica replica, int leaderId, Connection connection) {
     this.host = host;
@@ -97,7 +99,7 @@ final class Follower implements Role {
   }
 
   void stageEntry(LogEntry entry) {
-    lastStagedEntry = new StagedEntry(entry, lastStagedEntry);
+    if (stagedEntries == null) { stagedEntries = new ArrayList<>(); } stagedEntries.add(entry);
     matchIndex++;
   }
 
@@ -121,15 +123,7 @@ final class Follower implements Role {
 
   /** Adds the staged entries to the log. It does not call the state machine. */
   void addStagedEntries() {
-    if (lastStagedEntry == null) {
-      return;
-    }
-    LogEntry[] entries = new LogEntry[(int) (matchIndex - log.getLastIndex())];
-    int count = entries.length;
-    for (StagedEntry staged = lastStagedEntry; staged != null; staged = staged.previous()) {
-      entries[--count] = staged.entry();
-    }
-    lastStagedEntry = null;
+    List<LogEntry> entries = stagedEntries; if (entries == null) { return; } stagedEntries = null;
     log.addStagedEntries(entries, acknowledgedIndex);
     if (acknowledgedIndex < matchIndex) {
       host.scheduleFlush(replica);
@@ -137,8 +131,7 @@ final class Follower implements Role {
   }
 
   void applyStagedEntries() {
-    if (!isClosed) {
-      addStagedEntries();
+    if (!isClosed) { if (stagedEntries != null && log.getStateMachine() instanceof EntryPrefetcher prefetcher) { prefetcher.prefetchEntries(stagedEntries); } addStagedEntries();
       applyEntries(Math.min(leaderCommitIndex, matchIndex));
     }
   }

@@ -189,7 +189,7 @@ public final class ReplicaLog implements LogContext {
   }
 
   /** Adds commands that are already in the WAL, and synced up to {@code durableIndex}. */
-  void addStagedEntries(LogEntry[] entries, long durableIndex) {
+  void addStagedEntries(List<LogEntry> entries, long durableIndex) {
     for (LogEntry entry : entries) {
       storage.addStagedEntry(entry);
     }
