@@ -393,16 +393,14 @@ public final class Partition {
 
   /** Takes an outcome from the state log. It may be early, late or repeated. */
   public void recordOutcome(TransactionId transactionId, boolean committed) {
-    if (committed && postponeCommit(transactionId)) {
-      return;
-    }
-    long previousStableOffset = state.getLastStableOffset();
-    PartitionTransaction transaction = state.recordOutcome(transactionId, committed);
-    if (transaction == null) {
-      if (!committed) {
-        context.monitor().recordEarlyAbort(transactionId);
-      }
-    } else if (leader != null) {
+    PartitionTransaction transaction = state.findTransaction(transactionId);
+if (transaction == null || !transaction.isOpen()) {
+if (!committed) { context.monitor().recordEarlyAbort(transactionId); }
+return; }
+if (committed && postponeCommit(transaction)) { return; }
+long previousStableOffset = state.getLastStableOffset();
+state.setOutcome(transaction, committed);
+if (leader != null) {
       leader.completeTransaction(transaction);
       if (transaction.getFirstOffset() == previousStableOffset) {
         notifyChange();
@@ -414,9 +412,7 @@ public final class Partition {
    * Only notes the commit, and returns true, if the transaction's offsets may still change. Only an
    * active leader knows every entry that defers it.
    */
-  private boolean postponeCommit(TransactionId transactionId) {
-    PartitionTransaction transaction = state.findTransaction(transactionId);
-    if (transaction == null || !transaction.isNative || !transaction.isOpen()) {
+  private boolean postponeCommit(PartitionTransaction transaction) { if (!transaction.isNative) {
       return false;
     }
     transaction.isCommitKnown = true;

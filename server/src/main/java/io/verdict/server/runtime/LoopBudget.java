@@ -9,7 +9,7 @@ import io.verdict.protocol.net.EventLoop;
 public final class LoopBudget {
   private final EventLoop loop;
   private final MemoryBudget shared;
-  private long unpublishedBytes;
+  private final Runnable publishTask = this::publishBytes; private long unpublishedBytes;
   private boolean isPublicationScheduled;
 
   public LoopBudget(EventLoop loop, MemoryBudget shared) {
@@ -25,7 +25,7 @@ public final class LoopBudget {
     unpublishedBytes += byteCount;
     if (!isPublicationScheduled) {
       isPublicationScheduled = true;
-      loop.runBeforeFlush(this::publishBytes);
+      loop.runBeforeFlush(publishTask);
     }
   }
 

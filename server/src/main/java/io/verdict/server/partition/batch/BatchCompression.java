@@ -45,13 +45,11 @@ public final class BatchCompression {
     }
   }
 
-  /** Limits the size, and refuses the streams that Java decodes and librdkafka does not. */
+  /** Requires a compressed batch. Limits the size, and refuses the streams that Java decodes and librdkafka does not. */
   static ByteBuf decompressNewBatch(ByteBuffer batch) throws IOException {
     CompressionType type = getType(batch);
     ByteBuffer payload = slicePayload(batch);
-    if (type == CompressionType.NONE) {
-      return Unpooled.wrappedBuffer(payload);
-    }
+    
     if (type == CompressionType.SNAPPY) {
       validateSnappySizes(payload);
     }

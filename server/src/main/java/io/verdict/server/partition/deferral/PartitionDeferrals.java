@@ -144,7 +144,7 @@ public final class PartitionDeferrals {
    * deferred.
    */
   public void recordCommit(PartitionTransaction transaction) {
-    long openNanos = context.loop().getMonotonicNanos() - transaction.openNanos;
+    long openNanos = context.loop().getRecentNanos() - transaction.openNanos;
     long delayNanos = scheduler.getDelayNanos();
     long producerId = transaction.id.producerId();
     long baseOffset = transaction.getLastOffset();

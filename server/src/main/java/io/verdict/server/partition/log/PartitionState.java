@@ -62,6 +62,9 @@ public final SequenceTable sequences;
   private long minTimedSequence;
   private boolean usesSnapshotVersion2;
 
+/** If false, outcomes need not load {@link #keyedRecords} into the processor's cache. */
+private boolean hasKeyedWrites;
+
 @SuppressWarnings("UnusedVariable") // Without it, the compiler would remove the prefetching loads.
 private long prefetchedSum;
 
@@ -93,7 +96,7 @@ private long prefetchedSum;
     lastWriteEpoch = leaderEpochs.isEmpty() ? -1 : leaderEpochs.getLast().leaderEpoch();
     abortedBatches = snapshot.decodeAbortedBatches();
     sequences = SequenceTable.decodeTable(snapshot.sequenceTable());
-    keyedRecords = new KeyedRecords(snapshot, abortedBatches);
+    keyedRecords = new KeyedRecords(snapshot, abortedBatches); hasKeyedWrites = !snapshot.unstableKeyedWrites().isEmpty();
     hasExpiredProducers = snapshot.hasExpiredProducers();
     for (int index = 0; index < snapshot.transactions().size(); index++) {
       PartitionSnapshot.Transaction stored = snapshot.transactions().get(index);
@@ -215,14 +218,14 @@ private long prefetchedSum;
     PartitionTransaction opened =
         kind.isTransactional() ? addToTransaction(write, skippedCount, term, nowNanos) : null;
     if (kind.isKeyed()) {
-      keyedRecords.addWrite(write);
+      hasKeyedWrites = true; keyedRecords.addWrite(write);
       applyStableKeyedWrites();
     }
     return opened;
   }
 
   private void applyStableKeyedWrites() {
-    if (keyedRecords.hasUnstableWrites()) {
+    if (hasKeyedWrites && keyedRecords.hasUnstableWrites()) {
       keyedRecords.applyStableWrites(getLastStableOffset(), abortedBatches);
     }
   }
@@ -302,24 +305,11 @@ private long prefetchedSum;
     }
   }
 
-  /**
-   * Records an outcome ahead of its marker.
-   *
-   * @return the transaction if it was open, otherwise null
-   */
-  public @Nullable PartitionTransaction recordOutcome(TransactionId id, boolean committed) {
-    PartitionTransaction transaction = findTransaction(id);
-    if (transaction == null || !transaction.isOpen()) {
-      return null;
-    }
-    setOutcome(transaction, committed);
-    return transaction;
-  }
+  
 
   public void applyControlEntry(ControlEntry entry, long term, long nowNanos) {
     if (entry instanceof ControlEntry.Markers markers) {
-      markers.committed().forEach(id -> applyMarker(id, /* committed= */ true));
-      markers.aborted().forEach(id -> applyMarker(id, /* committed= */ false));
+      applyMarkers(markers.committed(), /* committed= */ true); applyMarkers(markers.aborted(), /* committed= */ false);
     } else if (entry instanceof ControlEntry.CompactedRecords records) {
       compactedLog.applyChunk(records, nowNanos);
     } else if (entry instanceof ControlEntry.DeleteRecords deletion) {
@@ -350,17 +340,20 @@ private long prefetchedSum;
     }
   }
 
-  private void applyMarker(TransactionId id, boolean committed) {
+  private void applyMarkers(List<TransactionId> ids, boolean committed) { for (int index = 0; index < ids.size(); index++) { applyMarker(ids.get(index), committed); } }
+
+private void applyMarker(TransactionId id, boolean committed) {
     PartitionTransaction transaction = findTransaction(id);
     if (transaction != null) {
       setOutcome(transaction, committed);
       unmarkedTransactions.removeTransaction(transaction);
       unmarkedBatchCount -= transaction.getBatchCount();
-      keyedRecords.applyMarker(id, committed);
+      if (hasKeyedWrites) { keyedRecords.applyMarker(id, committed); }
     }
   }
 
-  private void setOutcome(PartitionTransaction transaction, boolean committed) {
+  /** Records an outcome, possibly ahead of its marker. */
+public void setOutcome(PartitionTransaction transaction, boolean committed) {
     Status status = committed ? Status.COMMITTED : Status.ABORTED;
     if (transaction.status == status) {
       return;

@@ -67,8 +67,8 @@ public final class TransactionMonitor {
     final PartitionTransaction transaction;
     final boolean expectsPush;
 
-    /** In active time. */
-    long startNanos;
+    /** The active time from which its producer's silence counts. */
+long startNanos;
 
     /** The active time before which a lost contact with the producer is no reason to abort. */
     long isolationEndNanos = Long.MIN_VALUE;
@@ -126,11 +126,11 @@ public final class TransactionMonitor {
    * @param expectsPush whether its shard will send the outcome without being asked
    */
   public void watchTransaction(
-      PartitionLeader leader, PartitionTransaction transaction, boolean expectsPush) {
-    long nowNanos = loop.getMonotonicNanos();
+      PartitionLeader leader, PartitionTransaction transaction, boolean expectsPush) { long nowNanos = loop.getRecentNanos();
     Watch watch = new Watch(leader, transaction, expectsPush);
     TransactionTiming timing = getTiming();
-    watch.startNanos = loop.getActiveNanos();
+    // A write of offsets records no connection, so its producer is unknown until its first ping.
+watch.startNanos = transaction.isNative ? leader.getStartNanos() : loop.getActiveNanos();
     watch.checkNanos = nowNanos + timing.getCheckIntervalNanos();
     watch.inquiryNanos = nowNanos + timing.getInquiryDelayNanos();
     // The first such entry lets a later leader defer the transaction.
@@ -162,7 +162,7 @@ public final class TransactionMonitor {
 
   private boolean mayOutlastCommitCall(PartitionTransaction transaction) {
     return transaction.isNative
-        && transaction.deadlineNanos - loop.getMonotonicNanos() > PromiseLimits.COMMIT_NANOS;
+        && transaction.deadlineNanos - loop.getRecentNanos() > PromiseLimits.COMMIT_NANOS;
   }
 
   private boolean hasShardPassed(PartitionTransaction transaction, long marginNanos) {
@@ -275,10 +275,10 @@ public final class TransactionMonitor {
       return null;
     }
     ProducerEpoch producer = new ProducerEpoch(transaction.id.producerId(), transaction.id.epoch());
-    // A write of offsets records no connection, so its producer is unknown until its first ping.
-    long sinceNanos = transaction.isNative ? watch.leader.getStartNanos() : watch.startNanos;
+    
+    
     return (transaction.isNative || transaction.hasNativeOffsets)
-            && producers.isProducerLost(producer, sinceNanos)
+            && producers.isProducerLost(producer, watch.startNanos)
         ? AbortReason.PRODUCER_LOST
         : null;
   }

@@ -115,12 +115,7 @@ public final class KeyedLog {
     } else if (RecordBatches.validateBatch(batch) != null) {
       request.refuse(ErrorCode.INVALID_REQUEST);
     } else {
-      leader
-          .getRequestBudget()
-          .admitWrite(
-              batch.length,
-              request.callback(),
-              admitted -> leader.handleWrite(request.withCallback(admitted), null));
+      WriteCallback admitted = leader.getRequestBudget().admitWrite(request.batch().length, request.callback()); if (admitted != null) { leader.handleWrite(request.withCallback(admitted), null); }
     }
   }
 }

@@ -1,4 +1,5 @@
 package io.verdict.server.partition.write;
+import org.jspecify.annotations.Nullable;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.server.runtime.LoopBudget;
@@ -16,35 +17,31 @@ public final class RequestBudget {
   private final LoopBudget nodeBudget;
   private long usedBytes;
 
-  public RequestBudget(LoopBudget nodeBudget) {
+  private record Charge(RequestBudget budget, int sizeBytes, WriteCallback callback) implements WriteCallback {
+@Override public void onComplete(ErrorCode error, long baseOffset) { budget.addBytes(-sizeBytes); callback.onComplete(error, baseOffset); } }
+
+public RequestBudget(LoopBudget nodeBudget) {
     this.nodeBudget = nodeBudget;
   }
 
   /**
-   * Runs {@code handler} with a replacement for {@code callback} that releases the request's
-   * memory, or reports OVERLOADED.
+   * Returns a replacement for {@code callback} that releases the request's memory, or else reports
+   * OVERLOADED and returns null.
    */
-  void admitWrite(int batchBytes, WriteCallback callback, Consumer<WriteCallback> handler) {
+  @Nullable WriteCallback admitWrite(int batchBytes, WriteCallback callback) {
     int sizeBytes = batchBytes + OVERHEAD_BYTES;
     if (getAvailableBytes() > 0) {
       addBytes(sizeBytes);
-      handler.accept(
-          (error, baseOffset) -> {
-            addBytes(-sizeBytes);
-            callback.onComplete(error, baseOffset);
-          });
-    } else {
-      callback.onComplete(ErrorCode.OVERLOADED, WriteCallback.UNKNOWN_OFFSET);
+      return new Charge(this, sizeBytes, callback);
     }
+    callback.onComplete(ErrorCode.OVERLOADED, WriteCallback.UNKNOWN_OFFSET);
+    return null;
   }
 
   /** As {@link #admitWrite}, for a request without a batch or an offset. */
   public void admitRequest(Consumer<ErrorCode> callback, Consumer<Consumer<ErrorCode>> handler) {
-    admitWrite(
-        0,
-        (error, unknownOffset) -> callback.accept(error),
-        admitted ->
-            handler.accept(error -> admitted.onComplete(error, WriteCallback.UNKNOWN_OFFSET)));
+    WriteCallback admitted = admitWrite(0, (error, unknownOffset) -> callback.accept(error));
+if (admitted != null) { handler.accept(error -> admitted.onComplete(error, WriteCallback.UNKNOWN_OFFSET)); }
   }
 
   public boolean isHalfUsed() {

@@ -9,7 +9,7 @@ import io.verdict.protocol.message.BrokerMessage.WriteLocation;
 import io.verdict.protocol.message.BrokerMessage.WriteResponse;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
-import io.verdict.protocol.net.Clock;
+import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.trace.Tracer;
@@ -33,7 +33,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
+
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,17 +52,21 @@ public final class WriteHandler {
   private final ClusterView cluster;
   private final EnumCounter<ErrorCode> results;
   private final TrafficMeter traffic;
-  private final Clock clock;
+  private final EventLoop loop;
   private final BulkWriteQueue bulkWrites;
   private final ProducerRegistry producers;
   private final Int2ObjectHashMap<Partition> partitions;
 
-  public WriteHandler(
+  private record NativeResponder(EnumCounter<ErrorCode> results, Connection connection, TransactionId transactionId, int groupId, long sequence) implements WriteCallback {
+@Override public void onComplete(ErrorCode error, long baseOffset) {
+results.incrementCount(error); Tracer.recordDurableWrite(transactionId, groupId, baseOffset); boolean isUnknownError = error == ErrorCode.SEQUENCE_EXPIRED && !connection.supportsVersion(Versions.V4); connection.send( new WriteResponse( groupId, sequence, isUnknownError ? ErrorCode.WRITE_REJECTED : error, baseOffset)); } }
+
+public WriteHandler(
       LoopContext context, ProducerRegistry producers, Int2ObjectHashMap<Partition> partitions) {
     this.cluster = context.cluster();
     this.results = context.metrics().writeResults();
     this.traffic = context.metrics().traffic();
-    this.clock = context.loop();
+    this.loop = context.loop();
     this.bulkWrites = new BulkWriteQueue(context.background());
     this.producers = producers;
     this.partitions = partitions;
@@ -112,11 +116,9 @@ public final class WriteHandler {
     PartitionLeader leader = partition == null ? null : partition.getLeader();
     if (leader == null) {
       callback.onComplete(getRoutingError(groupId), WriteCallback.UNKNOWN_OFFSET);
-    } else {
-      leader
-          .getRequestBudget()
-          .admitWrite(batchBytes, callback, admitted -> handler.accept(leader, admitted));
-    }
+    return; }
+WriteCallback admitted = leader.getRequestBudget().admitWrite(batchBytes, callback);
+if (admitted != null) { handler.accept(leader, admitted); }
   }
 
   private void routeKafkaBatch(
@@ -194,14 +196,12 @@ public final class WriteHandler {
             timeoutMillis,
             batch,
             callback);
-    if (!admitTransactionalBatch(groupId, request)) {
-      return;
-    }
+    Partition partition = admitTransactionalBatch(groupId, request); if (partition == null) { return; }
     if (!RecordBatches.isTransactional(batch)
         || transactionId.sequence() >= MAX_KAFKA_TRANSACTION_SEQUENCE) {
       request.refuse(ErrorCode.INVALID_REQUEST);
     } else {
-      submitTransactionalWrite(groupId, request, principal, null, registrar);
+      submitTransactionalWrite(partition, request, principal, null, registrar);
     }
   }
 
@@ -240,8 +240,7 @@ public final class WriteHandler {
             timeoutMillis,
             batch,
             callback);
-    if (admitTransactionalBatch(groupId, request)) {
-      submitTransactionalWrite(groupId, request, principal, null, registrar);
+    if (partition == null) { request.refuse(getRoutingError(groupId)); } else if (admitTransactionalBatch(groupId, request) != null) { submitTransactionalWrite(partition, request, principal, null, registrar);
     }
   }
 
@@ -272,26 +271,13 @@ public final class WriteHandler {
   public void handleNativeWrite(Connection connection, Write write) {
     int groupId = write.groupId();
     long sequence = write.writeSequence();
-    TransactionId transactionId = write.transactionId();
-    WriteCallback callback =
-        (error, baseOffset) -> {
-          results.incrementCount(error);
-          Tracer.recordDurableWrite(transactionId, groupId, baseOffset);
-          boolean isUnknownError =
-              error == ErrorCode.SEQUENCE_EXPIRED && !connection.supportsVersion(Versions.V4);
-          connection.send(
-              new WriteResponse(
-                  groupId,
-                  sequence,
-                  isUnknownError ? ErrorCode.WRITE_REJECTED : error,
-                  baseOffset));
-        };
+    TransactionId transactionId = write.transactionId(); WriteCallback callback = new NativeResponder(results, connection, transactionId, groupId, sequence);
     // Each voting write has its own wrapper, which would displace the producer's connections.
     Connection producer =
         connection instanceof VoteSender.VotingConnection voting ? voting.producer() : connection;
     byte[] batch = write.batch();
     traffic.recordBytes(
-        connection.getPeer().principal(), null, batch.length, 0, clock.getMonotonicNanos());
+        connection.getPeer().principal(), null, batch.length, 0, loop.getRecentNanos());
     WriteRequest request =
         new WriteRequest(
             WriteKind.NATIVE,
@@ -303,14 +289,12 @@ public final class WriteHandler {
             callback,
             connection instanceof VoteSender.VotingConnection,
             /* hasUniqueSequences= */ true);
-    if (!admitTransactionalBatch(groupId, request)) {
-      return;
-    }
+    Partition partition = admitTransactionalBatch(groupId, request); if (partition == null) { return; }
     if (RecordBatches.isTransactional(batch)
-        || ByteBuffer.wrap(batch).getLong(RecordBatches.PRODUCER_ID) != NO_PRODUCER_ID) {
+        || RecordBatches.getProducerId(batch) != NO_PRODUCER_ID) {
       request.refuse(ErrorCode.INVALID_REQUEST);
     } else {
-      submitTransactionalWrite(groupId, request, producer.getPeer().principal(), producer, null);
+      submitTransactionalWrite(partition, request, producer.getPeer().principal(), producer, null);
     }
   }
 
@@ -351,24 +335,21 @@ public final class WriteHandler {
         });
   }
 
-  private boolean admitTransactionalBatch(int groupId, WriteRequest request) {
-    Predicate<PartitionLeader> isRetry =
-        leader -> request.hasUsedSequence(leader.getSequenceState(request.getProducerId()));
-    boolean isNative = request.kind() == WriteKind.NATIVE;
-    return admitBatch(groupId, request.batch(), isNative, isRetry, request.callback()) != null;
-  }
+  private @Nullable Partition admitTransactionalBatch(int groupId, WriteRequest request) {
+boolean isNative = request.kind() == WriteKind.NATIVE;
+return admitBatch(groupId, request.batch(), isNative, request, request.callback()); }
 
   /**
    * Returns the partition if it is led here and accepts {@code batch}; otherwise refuses.
    *
-   * @param isRetry tells whether the batch has a used sequence, and so cannot be appended. It is
+   * @param retryCheck tells whether the batch has a used sequence, and so cannot be appended. It is
    *     then exempt from the topic's settings, which may have changed since its original was stored
    */
   private @Nullable Partition admitBatch(
       int groupId,
       byte[] batch,
       boolean isNative,
-      Predicate<PartitionLeader> isRetry,
+      RetryCheck retryCheck,
       WriteCallback callback) {
     Partition partition = partitions.get(groupId);
     PartitionLeader leader = partition == null ? null : partition.getLeader();
@@ -377,14 +358,14 @@ public final class WriteHandler {
       error = getRoutingError(groupId);
     } else if (partition.isInternal()) {
       error = ErrorCode.NOT_AUTHORIZED;
-    } else if (batch.length > partition.getMaxBatchBytes(isNative) && !isRetry.test(leader)) {
+    } else if (batch.length > partition.getMaxBatchBytes(isNative) && !retryCheck.isRetry(leader)) {
       error = ErrorCode.LIMIT_EXCEEDED;
     } else {
       String defect = RecordBatches.validateBatch(batch);
       if (defect == null
           && partition.getTopicConfig().isCompacted()
           && RecordBatches.hasRecordWithoutKey(batch)
-          && !isRetry.test(leader)) {
+          && !retryCheck.isRetry(leader)) {
         defect = RecordBatches.MISSING_KEY;
       }
       if (defect == null) {
@@ -410,8 +391,8 @@ public final class WriteHandler {
         && state.unwrapKafkaSequence(header.baseSequence()) < state.nextSequence();
   }
 
-  private void submitTransactionalWrite(
-      int groupId,
+  /** Requires that {@code partition} is led here. */
+private void submitTransactionalWrite(Partition partition,
       WriteRequest request,
       String principal,
       @Nullable Connection connection,
@@ -426,24 +407,18 @@ public final class WriteHandler {
         && request.timeoutMillis() > Limits.MAX_TRANSACTION_TIMEOUT_MILLIS) {
       request.refuse(ErrorCode.LIMIT_EXCEEDED);
     } else {
-      admitRequest(
-          groupId,
-          request.batch().length,
-          request.callback(),
-          (leader, admitted) ->
-              routeTransactionalWrite(
-                  groupId, request.withCallback(admitted), principal, connection, registrar));
+      WriteCallback admitted = partition.requestBudget.admitWrite(request.batch().length, request.callback());
+if (admitted != null) { routeTransactionalWrite(partition.getGroupId(), partition, request.withCallback(admitted), principal, connection, registrar); }
     }
   }
 
   /** Writes that wait for a producer check or for {@code registrar} come back here, in order. */
   private void routeTransactionalWrite(
-      int groupId,
+      int groupId, @Nullable Partition partition,
       WriteRequest request,
       String principal,
       @Nullable Connection connection,
       @Nullable WriteRegistrar registrar) {
-    Partition partition = partitions.get(groupId);
     PartitionLeader leader = partition == null ? null : partition.getLeader();
     if (partition == null || leader == null) {
       request.refuse(getRoutingError(groupId));
@@ -475,7 +450,7 @@ public final class WriteHandler {
       @Nullable WriteRegistrar registrar) {
     return error -> {
       if (error == ErrorCode.NONE) {
-        routeTransactionalWrite(groupId, request, principal, connection, registrar);
+        routeTransactionalWrite(groupId, partitions.get(groupId), request, principal, connection, registrar);
       } else {
         request.refuse(error);
       }

@@ -1,4 +1,5 @@
 package io.verdict.server.partition.write;
+import io.verdict.server.partition.PartitionLeader;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.transaction.TransactionId;
@@ -26,7 +27,7 @@ public record WriteRequest(
     byte[] batch,
     WriteCallback callback,
     boolean carriesCommit,
-    boolean hasUniqueSequences) {
+    boolean hasUniqueSequences) implements RetryCheck {
   WriteRequest(
       WriteKind kind,
       TransactionId transactionId,
@@ -71,7 +72,9 @@ public record WriteRequest(
         && sequence < previous.nextSequence();
   }
 
-  /** {@code logSequence} is this write's sequence, unwrapped. */
+  @Override public boolean isRetry(PartitionLeader leader) { return hasUsedSequence(leader.getSequenceState(getProducerId())); }
+
+/** {@code logSequence} is this write's sequence, unwrapped. */
   public byte[] encodeEntry(long logSequence, long baseOffset, int leaderEpoch) {
     return WriteEntry.encodeWrite(
         kind, transactionId, logSequence, timeoutMillis, batch, baseOffset, leaderEpoch);

@@ -43,7 +43,14 @@ public final class ReplicaLog implements LogContext {
   /** The index of the latest membership, or any committed index if that one is committed. */
   private long membershipIndex;
 
-  ReplicaLog(
+  /** It is not a lambda, whose allocation is slow; see journal/experiments/jit-compilation.md. */
+private final class SyncCompletion implements Runnable { private final long lastIndex; private final long expectedTruncationCount = truncationCount;
+
+SyncCompletion(long lastIndex) { this.lastIndex = lastIndex; }
+
+@Override public void run() { if (truncationCount == expectedTruncationCount) { syncedIndex = Math.max(syncedIndex, lastIndex); replica.onEntriesSynced(); } } }
+
+ReplicaLog(
       RaftHost host,
       RaftReplica replica,
       GroupLog storage,
@@ -237,15 +244,7 @@ public final class ReplicaLog implements LogContext {
       return;
     }
     syncRequestedIndex = lastIndex;
-    long expectedTruncationCount = truncationCount;
-    host.runAfterSync(
-        replica,
-        () -> {
-          if (truncationCount == expectedTruncationCount) {
-            syncedIndex = Math.max(syncedIndex, lastIndex);
-            replica.onEntriesSynced();
-          }
-        });
+    host.runAfterSync(replica, new SyncCompletion(lastIndex));
   }
 
   private void commitMembership(Membership next) {
