@@ -104,7 +104,7 @@ final class AppliedEntries implements EntrySource {
   /** Returns a copy of an entry. */
   LogEntry readEntry(long index) {
     byte[] payload = new byte[getPayloadSize(index)];
-    copyPayload(index, ByteBuffer.wrap(payload));
+    copyPayload(index, payload, 0);
     return new LogEntry(values[getSlot(index) + TERM], getType(index), payload);
   }
 
@@ -117,17 +117,17 @@ final class AppliedEntries implements EntrySource {
   public void encodeEntry(long index, ByteBuffer target) {
     Encoding.putEntryHeader(
         target, values[getSlot(index) + TERM], getType(index), getPayloadSize(index));
-    copyPayload(index, target);
-  }
+    copyPayload(index, target.array(), target.arrayOffset() + target.position()); target.position(target.position() + getPayloadSize(index)); }
 
-  private void copyPayload(long index, ByteBuffer target) {
-    long entryEndPosition = getEndPosition(index);
-    for (long position = getEndPosition(index - 1); position < entryEndPosition; ) {
-      int pageOffset = (int) (position % PAGE_BYTES);
-      int length = (int) Math.min(entryEndPosition - position, PAGE_BYTES - pageOffset);
-      target.put(getPage(position), pageOffset, length);
-      position += length;
-    }
+  private void copyPayload(long index, byte[] target, int targetIndex) {
+long entryStartPosition = getEndPosition(index - 1);
+int sizeBytes = getPayloadSize(index);
+for (int copiedBytes = 0; copiedBytes < sizeBytes; ) {
+long position = entryStartPosition + copiedBytes;
+int pageOffset = (int) (position % PAGE_BYTES);
+int length = Math.min(sizeBytes - copiedBytes, PAGE_BYTES - pageOffset);
+System.arraycopy(getPage(position), pageOffset, target, targetIndex + copiedBytes, length);
+copiedBytes += length; }
   }
 
   private LogEntry.Type getType(long index) {

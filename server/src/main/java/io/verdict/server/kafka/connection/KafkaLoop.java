@@ -47,7 +47,9 @@ public final class KafkaLoop {
 
   record Api(ApiKeys key, short minVersion, short maxVersion, ApiHandler<ApiMessage> handler) {}
 
-  public KafkaLoop(NodeResources node, LoopContext context, @Nullable Broker broker) {
+  private record BoundTask(Consumer<KafkaLoop> task, KafkaLoop loop) implements Runnable { @Override public void run() { task.accept(loop); } }
+
+public KafkaLoop(NodeResources node, LoopContext context, @Nullable Broker broker) {
     this.node = node;
     this.context = context;
     this.taskQueue = new TaskQueue(context.loop());
@@ -178,7 +180,7 @@ public final class KafkaLoop {
 
   private void runTasks(List<Consumer<KafkaLoop>> tasks) {
     for (Consumer<KafkaLoop> task : tasks) {
-      taskQueue.addTask(() -> task.accept(this));
+      taskQueue.addTask(new BoundTask(task, this));
     }
     taskQueue.runTasks();
   }

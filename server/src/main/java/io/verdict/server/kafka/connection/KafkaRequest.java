@@ -13,7 +13,7 @@ import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
+
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.protocol.Writable;
@@ -153,7 +153,7 @@ public final class KafkaRequest {
       ByteBuffer buffer =
           ByteBuffer.allocate(
               responseHeader.data().size(cache, responseHeader.headerVersion()) + bodyBytes);
-      Writable output = new ByteBufferAccessor(buffer);
+      Writable output = new BatchList.Writer(buffer);
       responseHeader.data().write(output, cache, responseHeader.headerVersion());
       int bodyPosition = buffer.position();
       writeBody.accept(output, cache);

@@ -13,7 +13,7 @@ import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.NodeEndpoint;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
+import io.verdict.server.kafka.connection.BatchList;
 
 /** Collects the partitions of one Fetch response, by topic. */
 final class FetchResponseBuilder {
@@ -34,7 +34,7 @@ final class FetchResponseBuilder {
    * The high watermark is the last stable offset too, so that a consumer of either isolation level
    * reaches it.
    */
-  void addPartition(SessionPartition partition, MemoryRecords records, Errors error) {
+  void addPartition(SessionPartition partition, BatchList records, Errors error) {
     Tracer.recordOffset(Stage.FETCHED, partition.groupId, partition.bufferOffset);
     // The last stable offset can drop at a failover, and a consumer's lag must not be negative.
     long endOffset =
@@ -53,7 +53,7 @@ final class FetchResponseBuilder {
         && version >= FIRST_VERSION_WITH_LEADER_HINT) {
       addLeaderHint(data, hint);
     }
-    topics.computeIfAbsent(partition.key.getTopicKey(), this::addTopic).partitions().add(data);
+    PartitionKey topicKey = partition.key.getTopicKey(); FetchableTopicResponse topic = topics.get(topicKey); (topic != null ? topic : addTopic(topicKey)).partitions().add(data);
   }
 
   FetchResponseData getResponse() {
@@ -63,7 +63,7 @@ final class FetchResponseBuilder {
   private FetchableTopicResponse addTopic(PartitionKey key) {
     FetchableTopicResponse topic =
         new FetchableTopicResponse().setTopic(key.topicName()).setTopicId(key.topicId());
-    response.responses().add(topic);
+    response.responses().add(topic); topics.put(key, topic);
     return topic;
   }
 

@@ -28,7 +28,7 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
+import io.verdict.server.kafka.connection.BatchList;
 import org.apache.kafka.common.requests.FetchMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -376,7 +376,7 @@ final class FetchSession implements ConnectionAttachment {
     partition.recordState(update);
     readyPartitions.addPartition(partition);
     hasNewError |= update.error() != Errors.NONE;
-    partition.bufferedBatches.addAll(update.batches());
+    for (int index = 0; index < update.batches().size(); index++) { partition.bufferedBatches.add(update.batches().get(index)); }
     bufferedBytes += update.sizeBytes();
     if (update.isSuspended()) {
       suspendedPartitions.add(partition);
@@ -432,14 +432,14 @@ final class FetchSession implements ConnectionAttachment {
     for (SessionPartition partition : candidates) {
       if (partition.needsMetadataRefresh) {
         partition.needsMetadataRefresh = false;
-        response.addPartition(partition, MemoryRecords.EMPTY, Errors.NOT_LEADER_OR_FOLLOWER);
+        response.addPartition(partition, BatchList.EMPTY, Errors.NOT_LEADER_OR_FOLLOWER);
         unverifiedPartitions.addPartition(partition);
         readyPartitions.addPartition(partition);
         continue;
       }
       // Buffered records are committed, so they are sent before a later error.
       Errors error = partition.bufferedBatches.isEmpty() ? partition.error : Errors.NONE;
-      MemoryRecords records = partition.takeRecords(pending.maxBytes - sizeBytes, sizeBytes == 0);
+      BatchList records = partition.takeRecords(pending.maxBytes - sizeBytes, sizeBytes == 0);
       boolean hasRecords = records.sizeInBytes() > 0;
       boolean isDelayed = !hasRecords && !partition.bufferedBatches.isEmpty();
       sizeBytes += records.sizeInBytes();

@@ -1,4 +1,5 @@
 package io.verdict.server.kafka.fetch;
+import java.util.function.Consumer;
 
 import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.cluster.ClusterView;
@@ -53,7 +54,9 @@ final class PartitionWatcher implements Watcher {
   /** The watches that wait for {@link #excessReadBudget}, oldest first. */
   private final Set<PartitionWatch> queuedWatches = new LinkedHashSet<>();
 
-  PartitionWatcher(KafkaLoop loop) {
+  private record Delivery(PartitionWatch watch, Update update) implements Consumer<KafkaLoop> { @Override public void accept(KafkaLoop sessionLoop) { watch.listener.accept(watch, update); } }
+
+PartitionWatcher(KafkaLoop loop) {
     this.loop = loop;
     background = loop.getContext().background();
     excessReadBudget =
@@ -321,6 +324,6 @@ final class PartitionWatcher implements Watcher {
 
   private void sendUpdate(PartitionWatch watch, Update update) {
     watch.needsUpdate = update.error() != Errors.NONE;
-    loop.postTask(watch.sessionLoopIndex, session -> watch.listener.accept(watch, update));
+    loop.postTask(watch.sessionLoopIndex, new Delivery(watch, update));
   }
 }

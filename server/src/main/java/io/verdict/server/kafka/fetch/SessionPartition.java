@@ -1,4 +1,6 @@
 package io.verdict.server.kafka.fetch;
+import java.util.ArrayList;
+import java.util.List;
 
 import io.verdict.server.kafka.connection.PartitionKey;
 import io.verdict.server.kafka.fetch.PartitionWatch.Update;
@@ -6,7 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
+import io.verdict.server.kafka.connection.BatchList;
 import org.jspecify.annotations.Nullable;
 
 /** One partition of a fetch session. It is confined to the session's event loop. */
@@ -66,30 +68,14 @@ final class SessionPartition {
    *
    * @param mustProgress whether the first batch may exceed both limits
    */
-  MemoryRecords takeRecords(int availableBytes, boolean mustProgress) {
-    int limitBytes = Math.min(availableBytes, maxBytes);
-    int sizeBytes = 0;
-    for (ByteBuffer batch : bufferedBatches) {
-      if (sizeBytes + batch.remaining() > limitBytes && !(mustProgress && sizeBytes == 0)) {
-        break;
-      }
-      sizeBytes += batch.remaining();
-    }
-    if (sizeBytes == 0) {
-      return MemoryRecords.EMPTY;
-    }
-    Objects.requireNonNull(watch).budget.releaseBytes(sizeBytes);
-    ByteBuffer first = bufferedBatches.getFirst();
-    if (first.remaining() == sizeBytes) {
-      bufferOffset = PartitionWatcher.getEndOffset(first);
-      return MemoryRecords.readableRecords(bufferedBatches.removeFirst());
-    }
-    ByteBuffer records = ByteBuffer.allocate(sizeBytes);
-    while (records.hasRemaining()) {
-      ByteBuffer batch = bufferedBatches.removeFirst();
-      bufferOffset = PartitionWatcher.getEndOffset(batch);
-      records.put(batch);
-    }
-    return MemoryRecords.readableRecords(records.flip());
-  }
+  BatchList takeRecords(int availableBytes, boolean mustProgress) {
+int limitBytes = Math.min(availableBytes, maxBytes);
+List<ByteBuffer> batches = new ArrayList<>(bufferedBatches.size());
+int sizeBytes = 0;
+while (!bufferedBatches.isEmpty() && (sizeBytes + bufferedBatches.getFirst().remaining() <= limitBytes || (mustProgress && sizeBytes == 0))) {
+ByteBuffer batch = bufferedBatches.removeFirst(); batches.add(batch); sizeBytes += batch.remaining(); }
+if (sizeBytes == 0) { return BatchList.EMPTY; }
+Objects.requireNonNull(watch).budget.releaseBytes(sizeBytes);
+bufferOffset = PartitionWatcher.getEndOffset(batches.get(batches.size() - 1));
+return new BatchList(batches, sizeBytes); }
 }
