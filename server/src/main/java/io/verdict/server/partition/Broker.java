@@ -28,7 +28,6 @@ import io.verdict.runtime.Worker;
 import io.verdict.server.partition.compaction.CompactionQueue;
 import io.verdict.server.partition.deferral.DeferralScheduler;
 import io.verdict.server.partition.log.ReplicaSetBudgets;
-
 import io.verdict.server.partition.producer.ProducerRegistry;
 import io.verdict.server.partition.read.MarkerReader;
 import io.verdict.server.partition.read.SearchQueue;
@@ -119,7 +118,6 @@ public final class Broker {
             loopContext.cluster(),
             config,
             new LoopBudget(loop, writeBudget),
-            
             loopContext.background(),
             stateBudgets,
             producers,
@@ -288,7 +286,7 @@ public final class Broker {
     updateMemoryShares(nowNanos);
     if (nowNanos >= nextExpirationNanos) {
       nextExpirationNanos = nowNanos + EXPIRATION_INTERVAL_NANOS;
-      
+
       expireSequences();
     }
     while (!leadersWithMarkers.isEmpty()) {

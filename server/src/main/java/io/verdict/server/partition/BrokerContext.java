@@ -9,7 +9,6 @@ import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.server.partition.compaction.CompactionQueue;
 import io.verdict.server.partition.deferral.DeferralScheduler;
 import io.verdict.server.partition.log.ReplicaSetBudgets;
-
 import io.verdict.server.partition.producer.ProducerRegistry;
 import io.verdict.server.partition.read.SearchQueue;
 import io.verdict.server.partition.transaction.TransactionMonitor;
@@ -25,7 +24,6 @@ public record BrokerContext(
     ClusterView cluster,
     BrokerConfig config,
     LoopBudget writeBudget,
-    
     BackgroundQueue background,
     ReplicaSetBudgets stateBudgets,
     ProducerRegistry producers,

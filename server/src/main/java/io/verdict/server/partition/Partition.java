@@ -1,5 +1,4 @@
 package io.verdict.server.partition;
-import io.verdict.server.raft.EntryPrefetcher;
 
 import com.google.common.collect.Streams;
 import io.verdict.protocol.ErrorCode;
@@ -35,6 +34,7 @@ import io.verdict.server.partition.write.KeyedLog;
 import io.verdict.server.partition.write.RequestBudget;
 import io.verdict.server.partition.write.WriteFinder;
 import io.verdict.server.partition.write.WriteHandler;
+import io.verdict.server.raft.EntryPrefetcher;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.ReplicaHost;
 import io.verdict.server.raft.StateMachine;
@@ -63,7 +63,6 @@ public final class Partition {
   private final IdempotentExpiration idempotentExpiration;
   private final Machine machine;
 
-  
   private PartitionState state;
 
   private @Nullable PartitionLeader leader;
@@ -267,8 +266,7 @@ public final class Partition {
    * Returns the transactions without a known outcome: by first offset, and then the deferred ones.
    */
   public List<OpenTransaction> listOpenTransactions(int maxCount) {
-    return describeTransactions(
-        Streams.stream(state.getUndecidedTransactions()).limit(maxCount));
+    return describeTransactions(Streams.stream(state.getUndecidedTransactions()).limit(maxCount));
   }
 
   /** Reports whether this replica shows {@code id}, of Kafka's protocol V2, as open or aborted. */
@@ -394,13 +392,18 @@ public final class Partition {
   /** Takes an outcome from the state log. It may be early, late or repeated. */
   public void recordOutcome(TransactionId transactionId, boolean committed) {
     PartitionTransaction transaction = state.findTransaction(transactionId);
-if (transaction == null || !transaction.isOpen()) {
-if (!committed) { context.monitor().recordEarlyAbort(transactionId); }
-return; }
-if (committed && postponeCommit(transaction)) { return; }
-long previousStableOffset = state.getLastStableOffset();
-state.setOutcome(transaction, committed);
-if (leader != null) {
+    if (transaction == null || !transaction.isOpen()) {
+      if (!committed) {
+        context.monitor().recordEarlyAbort(transactionId);
+      }
+      return;
+    }
+    if (committed && postponeCommit(transaction)) {
+      return;
+    }
+    long previousStableOffset = state.getLastStableOffset();
+    state.setOutcome(transaction, committed);
+    if (leader != null) {
       leader.completeTransaction(transaction);
       if (transaction.getFirstOffset() == previousStableOffset) {
         notifyChange();
@@ -412,7 +415,8 @@ if (leader != null) {
    * Only notes the commit, and returns true, if the transaction's offsets may still change. Only an
    * active leader knows every entry that defers it.
    */
-  private boolean postponeCommit(PartitionTransaction transaction) { if (!transaction.isNative) {
+  private boolean postponeCommit(PartitionTransaction transaction) {
+    if (!transaction.isNative) {
       return false;
     }
     transaction.isCommitKnown = true;
@@ -447,7 +451,8 @@ if (leader != null) {
     notifyChange();
   }
 
-  private void applyWrite(long index, long term, WriteEntry write) { long nowNanos = context.loop().getRecentNanos();
+  private void applyWrite(long index, long term, WriteEntry write) {
+    long nowNanos = context.loop().getRecentNanos();
     PartitionTransaction opened = state.applyWrite(write, term, nowNanos);
 
     PartitionLeader writer = leader;
@@ -491,21 +496,28 @@ if (leader != null) {
 
     private record AppendedSkip(long term, long index, ControlEntry.SkipOffsets entry) {}
 
-    
-
     Partition getPartition() {
       return Partition.this;
     }
 
-    @Override public long getNextOffset() { return state.getNextOffset(); }
+    @Override
+    public long getNextOffset() {
+      return state.getNextOffset();
+    }
 
-@Override public long getMaxTimestamp() { return state.getMaxTimestamp(); }
+    @Override
+    public long getMaxTimestamp() {
+      return state.getMaxTimestamp();
+    }
 
-@Override public void prefetchEntries(List<LogEntry> commands) { state.prefetchEntries(commands); }
+    @Override
+    public void prefetchEntries(List<LogEntry> commands) {
+      state.prefetchEntries(commands);
+    }
 
     @Override
     public void applyEntry(long index, long term, byte[] payload) {
-      
+
       if (ControlEntry.isControlEntry(payload)) {
         applyControlEntry(term, ControlEntry.decodeEntry(payload));
         if (leader != null) {

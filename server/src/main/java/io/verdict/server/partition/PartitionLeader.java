@@ -334,7 +334,8 @@ public final class PartitionLeader {
                 request.kind().getSequenceCount(recordCount),
                 baseOffset)
             : null;
-    long nowNanos = context.loop().getRecentNanos(); if (request.kind().isTransactional()) {
+    long nowNanos = context.loop().getRecentNanos();
+    if (request.kind().isTransactional()) {
       context.background().recordCommitWrite(request.batch().length, nowNanos);
     }
     pendingWrites.addItem(

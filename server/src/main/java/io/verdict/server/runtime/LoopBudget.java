@@ -9,7 +9,8 @@ import io.verdict.protocol.net.EventLoop;
 public final class LoopBudget {
   private final EventLoop loop;
   private final MemoryBudget shared;
-  private final Runnable publishTask = this::publishBytes; private long unpublishedBytes;
+  private final Runnable publishTask = this::publishBytes;
+  private long unpublishedBytes;
   private boolean isPublicationScheduled;
 
   public LoopBudget(EventLoop loop, MemoryBudget shared) {

@@ -1,5 +1,4 @@
 package io.verdict.server.runtime;
-import java.util.Objects;
 
 import com.google.common.base.Ascii;
 import io.verdict.protocol.message.NodeMessage.ClientRate;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -30,19 +30,37 @@ public final class TrafficMeter {
   private Map<Client, ByteCounts> previousWindow = Map.of();
   private long windowIndex;
 
-// The latest lookup in the current window, which most native writes repeat.
-private @Nullable ByteCounts lastCounts; private @Nullable String lastPrincipal; private @Nullable String lastClientId;
+  // The latest lookup in the current window, which most native writes repeat.
+  private @Nullable ByteCounts lastCounts;
+  private @Nullable String lastPrincipal;
+  private @Nullable String lastClientId;
 
   /** A native producer has no {@code clientId}. */
   public void recordBytes(
       String principal, @Nullable String clientId, int writtenBytes, int readBytes, long nowNanos) {
     advanceWindow(nowNanos);
     ByteCounts counts = lastCounts;
-if (counts == null || !principal.equals(lastPrincipal) || !Objects.equals(clientId, lastClientId)) { counts = findCounts(principal, clientId); lastCounts = counts; lastPrincipal = principal; lastClientId = clientId; }
-counts.writtenBytes += writtenBytes; counts.readBytes += readBytes; }
+    if (counts == null
+        || !principal.equals(lastPrincipal)
+        || !Objects.equals(clientId, lastClientId)) {
+      counts = findCounts(principal, clientId);
+      lastCounts = counts;
+      lastPrincipal = principal;
+      lastClientId = clientId;
+    }
+    counts.writtenBytes += writtenBytes;
+    counts.readBytes += readBytes;
+  }
 
-private ByteCounts findCounts(String principal, @Nullable String clientId) {
-Client client = new Client( principal, clientId == null ? null : Ascii.truncate(clientId, QuotaEntity.MAX_NAME_LENGTH, "...")); if (currentWindow.size() >= MAX_CLIENT_COUNT && !currentWindow.containsKey(client)) { client = new Client(principal, OTHER_CLIENT_IDS); } return currentWindow.computeIfAbsent(client, unused -> new ByteCounts());
+  private ByteCounts findCounts(String principal, @Nullable String clientId) {
+    Client client =
+        new Client(
+            principal,
+            clientId == null ? null : Ascii.truncate(clientId, QuotaEntity.MAX_NAME_LENGTH, "..."));
+    if (currentWindow.size() >= MAX_CLIENT_COUNT && !currentWindow.containsKey(client)) {
+      client = new Client(principal, OTHER_CLIENT_IDS);
+    }
+    return currentWindow.computeIfAbsent(client, unused -> new ByteCounts());
   }
 
   /** Returns each window's contribution to the rates, so a client can appear twice. */
@@ -68,7 +86,8 @@ Client client = new Client( principal, clientId == null ? null : Ascii.truncate(
     if (index != windowIndex) {
       previousWindow = index == windowIndex + 1 ? currentWindow : Map.of();
       currentWindow = new HashMap<>();
-      windowIndex = index; lastCounts = null;
+      windowIndex = index;
+      lastCounts = null;
     }
   }
 }

@@ -117,17 +117,20 @@ final class AppliedEntries implements EntrySource {
   public void encodeEntry(long index, ByteBuffer target) {
     Encoding.putEntryHeader(
         target, values[getSlot(index) + TERM], getType(index), getPayloadSize(index));
-    copyPayload(index, target.array(), target.arrayOffset() + target.position()); target.position(target.position() + getPayloadSize(index)); }
+    copyPayload(index, target.array(), target.arrayOffset() + target.position());
+    target.position(target.position() + getPayloadSize(index));
+  }
 
   private void copyPayload(long index, byte[] target, int targetIndex) {
-long entryStartPosition = getEndPosition(index - 1);
-int sizeBytes = getPayloadSize(index);
-for (int copiedBytes = 0; copiedBytes < sizeBytes; ) {
-long position = entryStartPosition + copiedBytes;
-int pageOffset = (int) (position % PAGE_BYTES);
-int length = Math.min(sizeBytes - copiedBytes, PAGE_BYTES - pageOffset);
-System.arraycopy(getPage(position), pageOffset, target, targetIndex + copiedBytes, length);
-copiedBytes += length; }
+    long entryStartPosition = getEndPosition(index - 1);
+    int sizeBytes = getPayloadSize(index);
+    for (int copiedBytes = 0; copiedBytes < sizeBytes; ) {
+      long position = entryStartPosition + copiedBytes;
+      int pageOffset = (int) (position % PAGE_BYTES);
+      int length = Math.min(sizeBytes - copiedBytes, PAGE_BYTES - pageOffset);
+      System.arraycopy(getPage(position), pageOffset, target, targetIndex + copiedBytes, length);
+      copiedBytes += length;
+    }
   }
 
   private LogEntry.Type getType(long index) {

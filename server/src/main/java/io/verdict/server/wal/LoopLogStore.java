@@ -24,7 +24,7 @@ final class LoopLogStore implements LogStore {
 
   final SpaceBudget.Account spaceAccount;
 
-private final NodeStorage storage;
+  private final NodeStorage storage;
   private final EventLoop loop;
   private final WalWriter walWriter;
   private final SegmentStore segmentStore;
@@ -52,7 +52,8 @@ private final NodeStorage storage;
       Checkpointer checkpointer,
       StorageConfig config,
       long cacheBytes) {
-    this.storage = storage; this.spaceAccount = storage.getSpaceBudget().createAccount();
+    this.storage = storage;
+    this.spaceAccount = storage.getSpaceBudget().createAccount();
     this.loop = loop;
     this.walWriter = walWriter;
     this.segmentStore = segmentStore;
@@ -163,8 +164,6 @@ private final NodeStorage storage;
   public boolean hasReserveForCopy() {
     return storage.getSpaceBudget().hasReserveForCopy();
   }
-
-  
 
   void addRecord(WalRecord walRecord) {
     batch.add(walRecord);

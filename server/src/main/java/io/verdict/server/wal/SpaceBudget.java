@@ -1,11 +1,10 @@
 package io.verdict.server.wal;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.List;
 
 import io.verdict.runtime.Disk;
 import java.io.IOException;
-
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Decides what may use a node's disk reserve. It subtracts from the last sample of the free space
@@ -32,25 +31,36 @@ final class SpaceBudget {
   }
 
   /** One event loop's counters. With a single writer, an entry needs no atomic instruction. */
-static final class Account {
-  private final AtomicLong acceptedBytes = new AtomicLong();
-  private final AtomicLong completedBytes = new AtomicLong();
+  static final class Account {
+    private final AtomicLong acceptedBytes = new AtomicLong();
+    private final AtomicLong completedBytes = new AtomicLong();
 
-  /** Counts bytes that will be written to the WAL or to a segment. */
-  void addPendingBytes(long sizeBytes) { acceptedBytes.setRelease(acceptedBytes.getPlain() + sizeBytes); }
+    /** Counts bytes that will be written to the WAL or to a segment. */
+    void addPendingBytes(long sizeBytes) {
+      acceptedBytes.setRelease(acceptedBytes.getPlain() + sizeBytes);
+    }
 
-  /** Reports that pending bytes were written or discarded. The next sample reflects it. */
-  void completePendingBytes(long sizeBytes) { completedBytes.setRelease(completedBytes.getPlain() + sizeBytes); }
-}
+    /** Reports that pending bytes were written or discarded. The next sample reflects it. */
+    void completePendingBytes(long sizeBytes) {
+      completedBytes.setRelease(completedBytes.getPlain() + sizeBytes);
+    }
+  }
 
-Account createAccount() { Account account = new Account(); accounts.add(account); return account; }
+  Account createAccount() {
+    Account account = new Account();
+    accounts.add(account);
+    return account;
+  }
 
-private long sumAcceptedBytes() { return accounts.stream().mapToLong(account -> account.acceptedBytes.get()).sum(); }
+  private long sumAcceptedBytes() {
+    return accounts.stream().mapToLong(account -> account.acceptedBytes.get()).sum();
+  }
 
   /** Samples and returns the usable bytes of {@code disk}. Calls must not overlap. */
   long sampleUsableBytes(Disk disk) throws IOException {
     // Read first, so that a concurrent write is counted twice rather than omitted.
-    long completedBeforeSample = accounts.stream().mapToLong(account -> account.completedBytes.get()).sum();
+    long completedBeforeSample =
+        accounts.stream().mapToLong(account -> account.completedBytes.get()).sum();
     long usableBytes = disk.getUsableBytes();
     Sample previous = sample;
     long baselineBytes =

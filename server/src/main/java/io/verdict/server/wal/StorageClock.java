@@ -24,7 +24,11 @@ final class StorageClock {
     originMillis = latestMillis - TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos());
   }
 
-  long getTimeMillis() { return convertToMillis(clock.getMonotonicNanos()); }
+  long getTimeMillis() {
+    return convertToMillis(clock.getMonotonicNanos());
+  }
 
-long convertToMillis(long monotonicNanos) { return originMillis + TimeUnit.NANOSECONDS.toMillis(monotonicNanos); }
+  long convertToMillis(long monotonicNanos) {
+    return originMillis + TimeUnit.NANOSECONDS.toMillis(monotonicNanos);
+  }
 }

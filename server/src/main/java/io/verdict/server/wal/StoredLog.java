@@ -205,7 +205,8 @@ final class StoredLog implements GroupLog {
         getLastIndex());
     markChanged();
     LogEntry entry = cache.applyNextEntry(nextOffset, maxTimestamp, budget.pagePool);
-    lastSegment.addEntry(entry, nextOffset, maxTimestamp, clock.convertToMillis(loop.getRecentNanos()));
+    lastSegment.addEntry(
+        entry, nextOffset, maxTimestamp, clock.convertToMillis(loop.getRecentNanos()));
     int heapBytes = EntryCache.getHeapSize(entry);
     bufferedHeapBytes += heapBytes;
     budget.addBufferedBytes(this, heapBytes, /* firstInChunk= */ bufferedHeapBytes == heapBytes);

@@ -47,9 +47,14 @@ public final class KafkaLoop {
 
   record Api(ApiKeys key, short minVersion, short maxVersion, ApiHandler<ApiMessage> handler) {}
 
-  private record BoundTask(Consumer<KafkaLoop> task, KafkaLoop loop) implements Runnable { @Override public void run() { task.accept(loop); } }
+  private record BoundTask(Consumer<KafkaLoop> task, KafkaLoop loop) implements Runnable {
+    @Override
+    public void run() {
+      task.accept(loop);
+    }
+  }
 
-public KafkaLoop(NodeResources node, LoopContext context, @Nullable Broker broker) {
+  public KafkaLoop(NodeResources node, LoopContext context, @Nullable Broker broker) {
     this.node = node;
     this.context = context;
     this.taskQueue = new TaskQueue(context.loop());

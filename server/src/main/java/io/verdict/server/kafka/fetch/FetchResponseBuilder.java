@@ -5,6 +5,7 @@ import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.trace.Tracer;
 import io.verdict.server.kafka.common.Leadership;
+import io.verdict.server.kafka.connection.BatchList;
 import io.verdict.server.kafka.connection.PartitionKey;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,7 +14,6 @@ import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.NodeEndpoint;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
-import io.verdict.server.kafka.connection.BatchList;
 
 /** Collects the partitions of one Fetch response, by topic. */
 final class FetchResponseBuilder {
@@ -53,7 +53,9 @@ final class FetchResponseBuilder {
         && version >= FIRST_VERSION_WITH_LEADER_HINT) {
       addLeaderHint(data, hint);
     }
-    PartitionKey topicKey = partition.key.getTopicKey(); FetchableTopicResponse topic = topics.get(topicKey); (topic != null ? topic : addTopic(topicKey)).partitions().add(data);
+    PartitionKey topicKey = partition.key.getTopicKey();
+    FetchableTopicResponse topic = topics.get(topicKey);
+    (topic != null ? topic : addTopic(topicKey)).partitions().add(data);
   }
 
   FetchResponseData getResponse() {
@@ -63,7 +65,8 @@ final class FetchResponseBuilder {
   private FetchableTopicResponse addTopic(PartitionKey key) {
     FetchableTopicResponse topic =
         new FetchableTopicResponse().setTopic(key.topicName()).setTopicId(key.topicId());
-    response.responses().add(topic); topics.put(key, topic);
+    response.responses().add(topic);
+    topics.put(key, topic);
     return topic;
   }
 

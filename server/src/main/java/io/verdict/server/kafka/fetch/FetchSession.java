@@ -2,6 +2,7 @@ package io.verdict.server.kafka.fetch;
 
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.security.Operation;
+import io.verdict.server.kafka.connection.BatchList;
 import io.verdict.server.kafka.connection.ConnectionAttachment;
 import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaLoop;
@@ -28,7 +29,6 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
-import io.verdict.server.kafka.connection.BatchList;
 import org.apache.kafka.common.requests.FetchMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -376,7 +376,9 @@ final class FetchSession implements ConnectionAttachment {
     partition.recordState(update);
     readyPartitions.addPartition(partition);
     hasNewError |= update.error() != Errors.NONE;
-    for (int index = 0; index < update.batches().size(); index++) { partition.bufferedBatches.add(update.batches().get(index)); }
+    for (int index = 0; index < update.batches().size(); index++) {
+      partition.bufferedBatches.add(update.batches().get(index));
+    }
     bufferedBytes += update.sizeBytes();
     if (update.isSuspended()) {
       suspendedPartitions.add(partition);

@@ -1,5 +1,4 @@
 package io.verdict.server.kafka.fetch;
-import java.util.function.Consumer;
 
 import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.cluster.ClusterView;
@@ -18,6 +17,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.ControlRecordType;
@@ -54,9 +54,14 @@ final class PartitionWatcher implements Watcher {
   /** The watches that wait for {@link #excessReadBudget}, oldest first. */
   private final Set<PartitionWatch> queuedWatches = new LinkedHashSet<>();
 
-  private record Delivery(PartitionWatch watch, Update update) implements Consumer<KafkaLoop> { @Override public void accept(KafkaLoop sessionLoop) { watch.listener.accept(watch, update); } }
+  private record Delivery(PartitionWatch watch, Update update) implements Consumer<KafkaLoop> {
+    @Override
+    public void accept(KafkaLoop sessionLoop) {
+      watch.listener.accept(watch, update);
+    }
+  }
 
-PartitionWatcher(KafkaLoop loop) {
+  PartitionWatcher(KafkaLoop loop) {
     this.loop = loop;
     background = loop.getContext().background();
     excessReadBudget =

@@ -1,14 +1,14 @@
 package io.verdict.server.kafka.fetch;
-import java.util.ArrayList;
-import java.util.List;
 
+import io.verdict.server.kafka.connection.BatchList;
 import io.verdict.server.kafka.connection.PartitionKey;
 import io.verdict.server.kafka.fetch.PartitionWatch.Update;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.protocol.Errors;
-import io.verdict.server.kafka.connection.BatchList;
 import org.jspecify.annotations.Nullable;
 
 /** One partition of a fetch session. It is confined to the session's event loop. */
@@ -69,13 +69,21 @@ final class SessionPartition {
    * @param mustProgress whether the first batch may exceed both limits
    */
   BatchList takeRecords(int availableBytes, boolean mustProgress) {
-int limitBytes = Math.min(availableBytes, maxBytes);
-List<ByteBuffer> batches = new ArrayList<>(bufferedBatches.size());
-int sizeBytes = 0;
-while (!bufferedBatches.isEmpty() && (sizeBytes + bufferedBatches.getFirst().remaining() <= limitBytes || (mustProgress && sizeBytes == 0))) {
-ByteBuffer batch = bufferedBatches.removeFirst(); batches.add(batch); sizeBytes += batch.remaining(); }
-if (sizeBytes == 0) { return BatchList.EMPTY; }
-Objects.requireNonNull(watch).budget.releaseBytes(sizeBytes);
-bufferOffset = PartitionWatcher.getEndOffset(batches.get(batches.size() - 1));
-return new BatchList(batches, sizeBytes); }
+    int limitBytes = Math.min(availableBytes, maxBytes);
+    List<ByteBuffer> batches = new ArrayList<>(bufferedBatches.size());
+    int sizeBytes = 0;
+    while (!bufferedBatches.isEmpty()
+        && (sizeBytes + bufferedBatches.getFirst().remaining() <= limitBytes
+            || (mustProgress && sizeBytes == 0))) {
+      ByteBuffer batch = bufferedBatches.removeFirst();
+      batches.add(batch);
+      sizeBytes += batch.remaining();
+    }
+    if (sizeBytes == 0) {
+      return BatchList.EMPTY;
+    }
+    Objects.requireNonNull(watch).budget.releaseBytes(sizeBytes);
+    bufferOffset = PartitionWatcher.getEndOffset(batches.get(batches.size() - 1));
+    return new BatchList(batches, sizeBytes);
+  }
 }

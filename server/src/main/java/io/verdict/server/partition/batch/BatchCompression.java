@@ -45,11 +45,14 @@ public final class BatchCompression {
     }
   }
 
-  /** Requires a compressed batch. Limits the size, and refuses the streams that Java decodes and librdkafka does not. */
+  /**
+   * Requires a compressed batch. Limits the size, and refuses the streams that Java decodes and
+   * librdkafka does not.
+   */
   static ByteBuf decompressNewBatch(ByteBuffer batch) throws IOException {
     CompressionType type = getType(batch);
     ByteBuffer payload = slicePayload(batch);
-    
+
     if (type == CompressionType.SNAPPY) {
       validateSnappySizes(payload);
     }

@@ -105,7 +105,12 @@ public final class RecordBatches {
     long maxTimestamp;
     try {
       maxTimestamp =
-          validateRecords(new RecordCursor(buffer, (attributes & COMPRESSION_MASK) == 0 ? new SegmentInput(batch, RECORDS) : new SegmentInput(BatchCompression.decompressNewBatch(buffer))));
+          validateRecords(
+              new RecordCursor(
+                  buffer,
+                  (attributes & COMPRESSION_MASK) == 0
+                      ? new SegmentInput(batch, RECORDS)
+                      : new SegmentInput(BatchCompression.decompressNewBatch(buffer))));
     } catch (IOException | RuntimeException e) {
       // The decompressors report malformed input with many unchecked exception types.
       return "Batch has malformed records: " + e;

@@ -31,7 +31,8 @@ public final class RecordCursor {
   private int valueLength;
 
   /** Takes a batch, and its {@code records} after decompression. */
-  RecordCursor(ByteBuffer batch, SegmentInput records) { this.records = records;
+  RecordCursor(ByteBuffer batch, SegmentInput records) {
+    this.records = records;
     baseOffset = batch.getLong(RecordBatches.BASE_OFFSET);
     baseTimestamp = batch.getLong(RecordBatches.BASE_TIMESTAMP);
     remainingCount = batch.getInt(RecordBatches.RECORD_COUNT);
@@ -40,7 +41,8 @@ public final class RecordCursor {
   /** Opens a batch that any release has admitted or compacted, so it applies no limit. */
   public static RecordCursor openBatch(ByteBuffer batch) {
     try {
-      return new RecordCursor(batch, new SegmentInput(BatchCompression.decompressStoredBatch(batch)));
+      return new RecordCursor(
+          batch, new SegmentInput(BatchCompression.decompressStoredBatch(batch)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,8 +1,8 @@
 package io.verdict.server.partition.batch;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -19,31 +19,51 @@ final class SegmentInput extends InputStream {
   /** A window is a view without a copy if each array's size is a multiple of this. */
   static final int WINDOW_BYTES = 4 << 10;
 
-private static final byte[] EMPTY_WINDOW = {};
+  private static final byte[] EMPTY_WINDOW = {};
 
   /** Null while {@link #window} has all bytes and no view was needed. */
-private @Nullable ByteBuf content;
+  private @Nullable ByteBuf content;
 
-private final int length;
+  private final int length;
 
-// The input's byte at a position below windowEnd is window[position + windowOffset].
-private byte[] window = EMPTY_WINDOW;
-private int windowOffset;
-private int windowEnd;
-private int position;
+  // The input's byte at a position below windowEnd is window[position + windowOffset].
+  private byte[] window = EMPTY_WINDOW;
+  private int windowOffset;
+  private int windowEnd;
+  private int position;
 
-SegmentInput(ByteBuf content) { this.content = content; length = content.readableBytes(); }
+  SegmentInput(ByteBuf content) {
+    this.content = content;
+    length = content.readableBytes();
+  }
 
-/** Reads {@code bytes} from {@code startIndex} on. */
-SegmentInput(byte[] bytes, int startIndex) { length = bytes.length - startIndex; window = bytes; windowOffset = startIndex; windowEnd = length; }
+  /** Reads {@code bytes} from {@code startIndex} on. */
+  SegmentInput(byte[] bytes, int startIndex) {
+    length = bytes.length - startIndex;
+    window = bytes;
+    windowOffset = startIndex;
+    windowEnd = length;
+  }
 
-int getPosition() { return position; }
+  int getPosition() {
+    return position;
+  }
 
-@Override public int available() { return length - position; }
+  @Override
+  public int available() {
+    return length - position;
+  }
 
-@Override public int read() {
-if (position >= windowEnd) { if (position == length) { return -1; } openWindow(); }
-return Byte.toUnsignedInt(window[position++ + windowOffset]); }
+  @Override
+  public int read() {
+    if (position >= windowEnd) {
+      if (position == length) {
+        return -1;
+      }
+      openWindow();
+    }
+    return Byte.toUnsignedInt(window[position++ + windowOffset]);
+  }
 
   @Override
   public int read(byte[] target, int offset, int maxBytes) {
@@ -54,7 +74,8 @@ return Byte.toUnsignedInt(window[position++ + windowOffset]); }
   }
 
   /** Requires {@code byteCount} from 0 to {@link #available}. */
-  void skipBytes(int byteCount) { position += byteCount;
+  void skipBytes(int byteCount) {
+    position += byteCount;
   }
 
   /** Returns a view of the bytes from {@code startPosition} to the current position. */
@@ -83,11 +104,23 @@ return Byte.toUnsignedInt(window[position++ + windowOffset]); }
     }
   }
 
-  private ByteBuf getContent() { if (content == null) { content = Unpooled.wrappedBuffer(window, windowOffset, length); } return content; }
+  private ByteBuf getContent() {
+    if (content == null) {
+      content = Unpooled.wrappedBuffer(window, windowOffset, length);
+    }
+    return content;
+  }
 
-private void openWindow() {
-int byteCount = Math.min(WINDOW_BYTES - position % WINDOW_BYTES, length - position);
-ByteBuffer view = getContent().nioBuffer(position, byteCount);
-if (view.hasArray()) { window = view.array(); windowOffset = view.arrayOffset() + view.position() - position; } else { window = ByteBufUtil.getBytes(getContent(), position, byteCount); windowOffset = -position; }
-windowEnd = position + byteCount; }
+  private void openWindow() {
+    int byteCount = Math.min(WINDOW_BYTES - position % WINDOW_BYTES, length - position);
+    ByteBuffer view = getContent().nioBuffer(position, byteCount);
+    if (view.hasArray()) {
+      window = view.array();
+      windowOffset = view.arrayOffset() + view.position() - position;
+    } else {
+      window = ByteBufUtil.getBytes(getContent(), position, byteCount);
+      windowOffset = -position;
+    }
+    windowEnd = position + byteCount;
+  }
 }

@@ -19,9 +19,7 @@ public sealed interface ControlEntry {
   /** Ends transactions. A marker for a transaction that is not open has no effect. */
   @Tag(1)
   record Markers(List<TransactionId> committed, List<TransactionId> aborted)
-      implements ControlEntry {
-    
-  }
+      implements ControlEntry {}
 
   /**
    * Updates a long transaction's timeout, for replicas that apply its first write late or restart.
@@ -94,7 +92,8 @@ public sealed interface ControlEntry {
   }
 
   static ControlEntry decodeEntry(byte[] payload) {
-    return CODEC.decode(payload, 1, payload.length - 1); }
+    return CODEC.decode(payload, 1, payload.length - 1);
+  }
 
   default byte[] encodeEntry() {
     byte[] body = CODEC.encode(this, Versions.LATEST);

@@ -1,8 +1,8 @@
 package io.verdict.server.partition.log;
-import io.verdict.protocol.log.LogEntry;
 
 import com.google.common.collect.Iterables;
 import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
@@ -28,10 +28,10 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionState {
   private static final int CACHE_LINE_BYTES = 64;
 
-/** The processor prefetches the rest of a longer entry by itself. */
-private static final int MAX_PREFETCH_BYTES = 1024;
+  /** The processor prefetches the rest of a longer entry by itself. */
+  private static final int MAX_PREFETCH_BYTES = 1024;
 
-public final SequenceTable sequences;
+  public final SequenceTable sequences;
   public final AbortedBatches abortedBatches;
   public final KeyedRecords keyedRecords;
   public final CompactedLog compactedLog;
@@ -62,11 +62,12 @@ public final SequenceTable sequences;
   private long minTimedSequence;
   private boolean usesSnapshotVersion2;
 
-/** If false, outcomes need not load {@link #keyedRecords} into the processor's cache. */
-private boolean hasKeyedWrites;
+  /** If false, outcomes need not load {@link #keyedRecords} into the processor's cache. */
+  private boolean hasKeyedWrites;
 
-@SuppressWarnings("UnusedVariable") // Without it, the compiler would remove the prefetching loads.
-private long prefetchedSum;
+  @SuppressWarnings(
+      "UnusedVariable") // Without it, the compiler would remove the prefetching loads.
+  private long prefetchedSum;
 
   /**
    * Restores {@code snapshotData}. The time for which a transaction has been open since the log
@@ -96,7 +97,8 @@ private long prefetchedSum;
     lastWriteEpoch = leaderEpochs.isEmpty() ? -1 : leaderEpochs.getLast().leaderEpoch();
     abortedBatches = snapshot.decodeAbortedBatches();
     sequences = SequenceTable.decodeTable(snapshot.sequenceTable());
-    keyedRecords = new KeyedRecords(snapshot, abortedBatches); hasKeyedWrites = !snapshot.unstableKeyedWrites().isEmpty();
+    keyedRecords = new KeyedRecords(snapshot, abortedBatches);
+    hasKeyedWrites = !snapshot.unstableKeyedWrites().isEmpty();
     hasExpiredProducers = snapshot.hasExpiredProducers();
     for (int index = 0; index < snapshot.transactions().size(); index++) {
       PartitionSnapshot.Transaction stored = snapshot.transactions().get(index);
@@ -191,7 +193,7 @@ private long prefetchedSum;
     prefetchedSum = sum;
   }
 
-/**
+  /**
    * Applies a write.
    *
    * @return the transaction that it opened, or null
@@ -207,7 +209,16 @@ private long prefetchedSum;
       leaderEpochs.add(new EpochOffset(Math.toIntExact(term), baseOffset));
     }
     WriteKind kind = write.getKind();
-    long skippedCount = kind.isSequenced() ? sequences.advanceState(write.getProducerId(), write.getEpoch(), write.getSequence(), kind.getSequenceCount(write.getRecordCount()), baseOffset, kind.isTimed(write.getSequence())) : 0;
+    long skippedCount =
+        kind.isSequenced()
+            ? sequences.advanceState(
+                write.getProducerId(),
+                write.getEpoch(),
+                write.getSequence(),
+                kind.getSequenceCount(write.getRecordCount()),
+                baseOffset,
+                kind.isTimed(write.getSequence()))
+            : 0;
     if (kind == WriteKind.MOVED) {
       moveBatch(write, term, nowNanos);
       return null;
@@ -218,7 +229,8 @@ private long prefetchedSum;
     PartitionTransaction opened =
         kind.isTransactional() ? addToTransaction(write, skippedCount, term, nowNanos) : null;
     if (kind.isKeyed()) {
-      hasKeyedWrites = true; keyedRecords.addWrite(write);
+      hasKeyedWrites = true;
+      keyedRecords.addWrite(write);
       applyStableKeyedWrites();
     }
     return opened;
@@ -229,8 +241,6 @@ private long prefetchedSum;
       keyedRecords.applyStableWrites(getLastStableOffset(), abortedBatches);
     }
   }
-
-  
 
   private @Nullable PartitionTransaction addToTransaction(
       WriteEntry write, long skippedCount, long term, long nowNanos) {
@@ -305,11 +315,10 @@ private long prefetchedSum;
     }
   }
 
-  
-
   public void applyControlEntry(ControlEntry entry, long term, long nowNanos) {
     if (entry instanceof ControlEntry.Markers markers) {
-      applyMarkers(markers.committed(), /* committed= */ true); applyMarkers(markers.aborted(), /* committed= */ false);
+      applyMarkers(markers.committed(), /* committed= */ true);
+      applyMarkers(markers.aborted(), /* committed= */ false);
     } else if (entry instanceof ControlEntry.CompactedRecords records) {
       compactedLog.applyChunk(records, nowNanos);
     } else if (entry instanceof ControlEntry.DeleteRecords deletion) {
@@ -340,20 +349,26 @@ private long prefetchedSum;
     }
   }
 
-  private void applyMarkers(List<TransactionId> ids, boolean committed) { for (int index = 0; index < ids.size(); index++) { applyMarker(ids.get(index), committed); } }
+  private void applyMarkers(List<TransactionId> ids, boolean committed) {
+    for (int index = 0; index < ids.size(); index++) {
+      applyMarker(ids.get(index), committed);
+    }
+  }
 
-private void applyMarker(TransactionId id, boolean committed) {
+  private void applyMarker(TransactionId id, boolean committed) {
     PartitionTransaction transaction = findTransaction(id);
     if (transaction != null) {
       setOutcome(transaction, committed);
       unmarkedTransactions.removeTransaction(transaction);
       unmarkedBatchCount -= transaction.getBatchCount();
-      if (hasKeyedWrites) { keyedRecords.applyMarker(id, committed); }
+      if (hasKeyedWrites) {
+        keyedRecords.applyMarker(id, committed);
+      }
     }
   }
 
   /** Records an outcome, possibly ahead of its marker. */
-public void setOutcome(PartitionTransaction transaction, boolean committed) {
+  public void setOutcome(PartitionTransaction transaction, boolean committed) {
     Status status = committed ? Status.COMMITTED : Status.ABORTED;
     if (transaction.status == status) {
       return;

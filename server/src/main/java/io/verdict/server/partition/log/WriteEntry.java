@@ -24,8 +24,6 @@ final class WriteEntry {
   private static final int TIMEOUT_MILLIS = 30;
   private static final int BATCH = 34;
 
-  
-
   private static final WriteKind[] KINDS = WriteKind.values();
 
   // A ByteBuffer for each entry would be a twentieth of a broker's allocation.
@@ -35,9 +33,10 @@ final class WriteEntry {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   private final byte[] payload;
-  
 
-public WriteEntry(byte[] payload) { this.payload = payload; }
+  public WriteEntry(byte[] payload) {
+    this.payload = payload;
+  }
 
   /** Returns the write in {@code entry}, or null if it is another kind of entry. */
   public static @Nullable WriteEntry findWrite(LogEntry entry) {
@@ -92,9 +91,7 @@ public WriteEntry(byte[] payload) { this.payload = payload; }
     return (long) LONGS.get(payload, PRODUCER_ID);
   }
 
-  
-
-public int getEpoch() {
+  public int getEpoch() {
     return (int) INTS.get(payload, EPOCH);
   }
 

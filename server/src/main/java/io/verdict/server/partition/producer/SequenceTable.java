@@ -1,6 +1,6 @@
 package io.verdict.server.partition.producer;
-import io.verdict.protocol.InvariantViolation;
 
+import io.verdict.protocol.InvariantViolation;
 import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
 
@@ -66,10 +66,10 @@ public final class SequenceTable {
     for (int slot = 0; slot < slots.length; slot += SLOT_LENGTH) {
       if (isOccupied(slot)) {
         values[index++] = slots[slot];
-values[index++] = getEpoch(slot) | (isTimed(slot) ? ENCODED_TIMED_BIT : 0);
-values[index++] = slots[slot + NEXT_SEQUENCE] - getRunLength(slot);
-values[index++] = getRunLength(slot);
-values[index++] = slots[slot + LAST_BASE_OFFSET];
+        values[index++] = getEpoch(slot) | (isTimed(slot) ? ENCODED_TIMED_BIT : 0);
+        values[index++] = slots[slot + NEXT_SEQUENCE] - getRunLength(slot);
+        values[index++] = getRunLength(slot);
+        values[index++] = slots[slot + LAST_BASE_OFFSET];
       }
     }
     return values;
@@ -97,45 +97,78 @@ values[index++] = slots[slot + LAST_BASE_OFFSET];
    * also those of earlier epochs.
    */
   public void putState(long producerId, SequenceState state, boolean hasTimedSequence) {
-    writeSlot(findSlot(producerId), producerId, state.epoch(), state.nextSequence() - state.firstSequence(), state.nextSequence(), state.lastBaseOffset(), hasTimedSequence);
-}
-
-/**
- * Stores the result of {@link SequenceState#advanceState} for an applied write, without an object.
- *
- * @return how many sequences the write skips after its epoch's previous write
- */
-public long advanceState(long producerId, int epoch, long sequence, int sequenceCount, long baseOffset, boolean hasTimedSequence) {
-  int slot = findSlot(producerId);
-  long skippedCount = 0;
-  long runLength = sequenceCount;
-  if (isOccupied(slot) && epoch <= getEpoch(slot)) {
-    skippedCount = sequence - slots[slot + NEXT_SEQUENCE];
-    InvariantViolation.check(epoch == getEpoch(slot) && skippedCount >= 0, "Duplicate or fenced write in the log: producerId=%d, epoch=%d, sequence=%d", producerId, epoch, sequence);
-    runLength += skippedCount == 0 ? getRunLength(slot) : 0;
+    writeSlot(
+        findSlot(producerId),
+        producerId,
+        state.epoch(),
+        state.nextSequence() - state.firstSequence(),
+        state.nextSequence(),
+        state.lastBaseOffset(),
+        hasTimedSequence);
   }
-  writeSlot(slot, producerId, epoch, runLength, sequence + sequenceCount, baseOffset, hasTimedSequence);
-  return skippedCount;
-}
 
-private void writeSlot(int foundSlot, long producerId, int epoch, long runLength, long nextSequence, long lastBaseOffset, boolean hasTimedSequence) {
-  int slot = foundSlot;
-  boolean isTimed = hasTimedSequence && (!isOccupied(slot) || (isTimed(slot) && nextSequence >= slots[slot + NEXT_SEQUENCE]));
-  if (!isOccupied(slot) && isOverloaded(++size)) {
-    resizeSlots();
-    slot = findSlot(producerId);
+  /**
+   * Stores the result of {@link SequenceState#advanceState} for an applied write, without an
+   * object.
+   *
+   * @return how many sequences the write skips after its epoch's previous write
+   */
+  public long advanceState(
+      long producerId,
+      int epoch,
+      long sequence,
+      int sequenceCount,
+      long baseOffset,
+      boolean hasTimedSequence) {
+    int slot = findSlot(producerId);
+    long skippedCount = 0;
+    long runLength = sequenceCount;
+    if (isOccupied(slot) && epoch <= getEpoch(slot)) {
+      skippedCount = sequence - slots[slot + NEXT_SEQUENCE];
+      InvariantViolation.check(
+          epoch == getEpoch(slot) && skippedCount >= 0,
+          "Duplicate or fenced write in the log: producerId=%d, epoch=%d, sequence=%d",
+          producerId,
+          epoch,
+          sequence);
+      runLength += skippedCount == 0 ? getRunLength(slot) : 0;
+    }
+    writeSlot(
+        slot, producerId, epoch, runLength, sequence + sequenceCount, baseOffset, hasTimedSequence);
+    return skippedCount;
   }
-  slots[slot] = producerId;
-  slots[slot + EPOCH_AND_RUN] = (long) epoch << 32 | (isTimed ? TIMED_BIT : 0) | Math.min(runLength, Integer.MAX_VALUE);
-  slots[slot + NEXT_SEQUENCE] = nextSequence;
-  slots[slot + LAST_BASE_OFFSET] = lastBaseOffset;
-}
 
-/** Reads the first two slots in which a producer's state may be, and returns an arbitrary value. */
-public long prefetchState(long producerId) {
-  int slot = getHomeSlot(producerId);
-  return slots[slot] + slots[getNextSlot(slot) + NEXT_SEQUENCE];
-}
+  private void writeSlot(
+      int foundSlot,
+      long producerId,
+      int epoch,
+      long runLength,
+      long nextSequence,
+      long lastBaseOffset,
+      boolean hasTimedSequence) {
+    int slot = foundSlot;
+    boolean isTimed =
+        hasTimedSequence
+            && (!isOccupied(slot)
+                || (isTimed(slot) && nextSequence >= slots[slot + NEXT_SEQUENCE]));
+    if (!isOccupied(slot) && isOverloaded(++size)) {
+      resizeSlots();
+      slot = findSlot(producerId);
+    }
+    slots[slot] = producerId;
+    slots[slot + EPOCH_AND_RUN] =
+        (long) epoch << 32 | (isTimed ? TIMED_BIT : 0) | Math.min(runLength, Integer.MAX_VALUE);
+    slots[slot + NEXT_SEQUENCE] = nextSequence;
+    slots[slot + LAST_BASE_OFFSET] = lastBaseOffset;
+  }
+
+  /**
+   * Reads the first two slots in which a producer's state may be, and returns an arbitrary value.
+   */
+  public long prefetchState(long producerId) {
+    int slot = getHomeSlot(producerId);
+    return slots[slot] + slots[getNextSlot(slot) + NEXT_SEQUENCE];
+  }
 
   public void removeState(long producerId) {
     int slot = findSlot(producerId);
@@ -202,11 +235,20 @@ public long prefetchState(long producerId) {
 
   private SequenceState readSlot(int slot) {
     long nextSequence = slots[slot + NEXT_SEQUENCE];
-return new SequenceState(getEpoch(slot), nextSequence - getRunLength(slot), nextSequence, slots[slot + LAST_BASE_OFFSET]); }
+    return new SequenceState(
+        getEpoch(slot),
+        nextSequence - getRunLength(slot),
+        nextSequence,
+        slots[slot + LAST_BASE_OFFSET]);
+  }
 
-private int getEpoch(int slot) { return (int) (slots[slot + EPOCH_AND_RUN] >>> 32); }
+  private int getEpoch(int slot) {
+    return (int) (slots[slot + EPOCH_AND_RUN] >>> 32);
+  }
 
-private long getRunLength(int slot) { return slots[slot + EPOCH_AND_RUN] & Integer.MAX_VALUE; }
+  private long getRunLength(int slot) {
+    return slots[slot + EPOCH_AND_RUN] & Integer.MAX_VALUE;
+  }
 
   /** A stored state follows at least one write, so its next sequence is positive. */
   private boolean isOccupied(int slot) {
@@ -229,9 +271,12 @@ private long getRunLength(int slot) { return slots[slot + EPOCH_AND_RUN] & Integ
     return slot + SLOT_LENGTH == slots.length ? 0 : slot + SLOT_LENGTH;
   }
 
-  private int getHomeSlot(long producerId) { return Math.floorMod(Hashing.hash(producerId), slots.length / SLOT_LENGTH) * SLOT_LENGTH; }
+  private int getHomeSlot(long producerId) {
+    return Math.floorMod(Hashing.hash(producerId), slots.length / SLOT_LENGTH) * SLOT_LENGTH;
+  }
 
-private int findSlot(long producerId) { int slot = getHomeSlot(producerId);
+  private int findSlot(long producerId) {
+    int slot = getHomeSlot(producerId);
     while (isOccupied(slot) && slots[slot] != producerId) {
       slot = getNextSlot(slot);
     }

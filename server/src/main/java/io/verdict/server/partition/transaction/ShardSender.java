@@ -98,7 +98,8 @@ public final class ShardSender implements ClusterView.Listener {
    */
   boolean sendMessage(Kind kind, int shard, Request request) {
     Route route = new Route(kind, shard);
-    Map<Object, Request> queue = queues.isEmpty() ? null : queues.get(route); if (queue == null) {
+    Map<Object, Request> queue = queues.isEmpty() ? null : queues.get(route);
+    if (queue == null) {
       Connection connection = findConnection(route);
       if (connection == null || trySend(connection, request)) {
         return connection != null;
@@ -146,8 +147,11 @@ public final class ShardSender implements ClusterView.Listener {
 
   private boolean trySend(Connection connection, Request request) {
 
-    CongestionWindow window =
-        windows.get(connection); if (window == null) { window = new CongestionWindow(context.loop(), new TransactionTiming(cluster.getTiming())); windows.put(connection, window); }
+    CongestionWindow window = windows.get(connection);
+    if (window == null) {
+      window = new CongestionWindow(context.loop(), new TransactionTiming(cluster.getTiming()));
+      windows.put(connection, window);
+    }
     if (!connection.isWritable() || window.isFull()) {
       return false;
     }

@@ -68,7 +68,7 @@ public final class TransactionMonitor {
     final boolean expectsPush;
 
     /** The active time from which its producer's silence counts. */
-long startNanos;
+    long startNanos;
 
     /** The active time before which a lost contact with the producer is no reason to abort. */
     long isolationEndNanos = Long.MIN_VALUE;
@@ -126,11 +126,12 @@ long startNanos;
    * @param expectsPush whether its shard will send the outcome without being asked
    */
   public void watchTransaction(
-      PartitionLeader leader, PartitionTransaction transaction, boolean expectsPush) { long nowNanos = loop.getRecentNanos();
+      PartitionLeader leader, PartitionTransaction transaction, boolean expectsPush) {
+    long nowNanos = loop.getRecentNanos();
     Watch watch = new Watch(leader, transaction, expectsPush);
     TransactionTiming timing = getTiming();
     // A write of offsets records no connection, so its producer is unknown until its first ping.
-watch.startNanos = transaction.isNative ? leader.getStartNanos() : loop.getActiveNanos();
+    watch.startNanos = transaction.isNative ? leader.getStartNanos() : loop.getActiveNanos();
     watch.checkNanos = nowNanos + timing.getCheckIntervalNanos();
     watch.inquiryNanos = nowNanos + timing.getInquiryDelayNanos();
     // The first such entry lets a later leader defer the transaction.
@@ -275,8 +276,7 @@ watch.startNanos = transaction.isNative ? leader.getStartNanos() : loop.getActiv
       return null;
     }
     ProducerEpoch producer = new ProducerEpoch(transaction.id.producerId(), transaction.id.epoch());
-    
-    
+
     return (transaction.isNative || transaction.hasNativeOffsets)
             && producers.isProducerLost(producer, watch.startNanos)
         ? AbortReason.PRODUCER_LOST

@@ -115,7 +115,11 @@ public final class KeyedLog {
     } else if (RecordBatches.validateBatch(batch) != null) {
       request.refuse(ErrorCode.INVALID_REQUEST);
     } else {
-      WriteCallback admitted = leader.getRequestBudget().admitWrite(request.batch().length, request.callback()); if (admitted != null) { leader.handleWrite(request.withCallback(admitted), null); }
+      WriteCallback admitted =
+          leader.getRequestBudget().admitWrite(request.batch().length, request.callback());
+      if (admitted != null) {
+        leader.handleWrite(request.withCallback(admitted), null);
+      }
     }
   }
 }

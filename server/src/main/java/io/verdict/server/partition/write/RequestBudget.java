@@ -1,10 +1,10 @@
 package io.verdict.server.partition.write;
-import org.jspecify.annotations.Nullable;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.server.runtime.LoopBudget;
 import io.verdict.server.runtime.MemoryBudget;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition's share of the memory for requests. A request is charged once, from its arrival
@@ -17,10 +17,16 @@ public final class RequestBudget {
   private final LoopBudget nodeBudget;
   private long usedBytes;
 
-  private record Charge(RequestBudget budget, int sizeBytes, WriteCallback callback) implements WriteCallback {
-@Override public void onComplete(ErrorCode error, long baseOffset) { budget.addBytes(-sizeBytes); callback.onComplete(error, baseOffset); } }
+  private record Charge(RequestBudget budget, int sizeBytes, WriteCallback callback)
+      implements WriteCallback {
+    @Override
+    public void onComplete(ErrorCode error, long baseOffset) {
+      budget.addBytes(-sizeBytes);
+      callback.onComplete(error, baseOffset);
+    }
+  }
 
-public RequestBudget(LoopBudget nodeBudget) {
+  public RequestBudget(LoopBudget nodeBudget) {
     this.nodeBudget = nodeBudget;
   }
 
@@ -41,7 +47,9 @@ public RequestBudget(LoopBudget nodeBudget) {
   /** As {@link #admitWrite}, for a request without a batch or an offset. */
   public void admitRequest(Consumer<ErrorCode> callback, Consumer<Consumer<ErrorCode>> handler) {
     WriteCallback admitted = admitWrite(0, (error, unknownOffset) -> callback.accept(error));
-if (admitted != null) { handler.accept(error -> admitted.onComplete(error, WriteCallback.UNKNOWN_OFFSET)); }
+    if (admitted != null) {
+      handler.accept(error -> admitted.onComplete(error, WriteCallback.UNKNOWN_OFFSET));
+    }
   }
 
   public boolean isHalfUsed() {

@@ -9,8 +9,8 @@ import io.verdict.protocol.message.BrokerMessage.WriteLocation;
 import io.verdict.protocol.message.BrokerMessage.WriteResponse;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
-import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.trace.Tracer;
 import io.verdict.protocol.transaction.Limits;
@@ -33,7 +33,6 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,11 +56,26 @@ public final class WriteHandler {
   private final ProducerRegistry producers;
   private final Int2ObjectHashMap<Partition> partitions;
 
-  private record NativeResponder(EnumCounter<ErrorCode> results, Connection connection, TransactionId transactionId, int groupId, long sequence) implements WriteCallback {
-@Override public void onComplete(ErrorCode error, long baseOffset) {
-results.incrementCount(error); Tracer.recordDurableWrite(transactionId, groupId, baseOffset); boolean isUnknownError = error == ErrorCode.SEQUENCE_EXPIRED && !connection.supportsVersion(Versions.V4); connection.send( new WriteResponse( groupId, sequence, isUnknownError ? ErrorCode.WRITE_REJECTED : error, baseOffset)); } }
+  private record NativeResponder(
+      EnumCounter<ErrorCode> results,
+      Connection connection,
+      TransactionId transactionId,
+      int groupId,
+      long sequence)
+      implements WriteCallback {
+    @Override
+    public void onComplete(ErrorCode error, long baseOffset) {
+      results.incrementCount(error);
+      Tracer.recordDurableWrite(transactionId, groupId, baseOffset);
+      boolean isUnknownError =
+          error == ErrorCode.SEQUENCE_EXPIRED && !connection.supportsVersion(Versions.V4);
+      connection.send(
+          new WriteResponse(
+              groupId, sequence, isUnknownError ? ErrorCode.WRITE_REJECTED : error, baseOffset));
+    }
+  }
 
-public WriteHandler(
+  public WriteHandler(
       LoopContext context, ProducerRegistry producers, Int2ObjectHashMap<Partition> partitions) {
     this.cluster = context.cluster();
     this.results = context.metrics().writeResults();
@@ -116,9 +130,12 @@ public WriteHandler(
     PartitionLeader leader = partition == null ? null : partition.getLeader();
     if (leader == null) {
       callback.onComplete(getRoutingError(groupId), WriteCallback.UNKNOWN_OFFSET);
-    return; }
-WriteCallback admitted = leader.getRequestBudget().admitWrite(batchBytes, callback);
-if (admitted != null) { handler.accept(leader, admitted); }
+      return;
+    }
+    WriteCallback admitted = leader.getRequestBudget().admitWrite(batchBytes, callback);
+    if (admitted != null) {
+      handler.accept(leader, admitted);
+    }
   }
 
   private void routeKafkaBatch(
@@ -196,7 +213,10 @@ if (admitted != null) { handler.accept(leader, admitted); }
             timeoutMillis,
             batch,
             callback);
-    Partition partition = admitTransactionalBatch(groupId, request); if (partition == null) { return; }
+    Partition partition = admitTransactionalBatch(groupId, request);
+    if (partition == null) {
+      return;
+    }
     if (!RecordBatches.isTransactional(batch)
         || transactionId.sequence() >= MAX_KAFKA_TRANSACTION_SEQUENCE) {
       request.refuse(ErrorCode.INVALID_REQUEST);
@@ -240,7 +260,10 @@ if (admitted != null) { handler.accept(leader, admitted); }
             timeoutMillis,
             batch,
             callback);
-    if (partition == null) { request.refuse(getRoutingError(groupId)); } else if (admitTransactionalBatch(groupId, request) != null) { submitTransactionalWrite(partition, request, principal, null, registrar);
+    if (partition == null) {
+      request.refuse(getRoutingError(groupId));
+    } else if (admitTransactionalBatch(groupId, request) != null) {
+      submitTransactionalWrite(partition, request, principal, null, registrar);
     }
   }
 
@@ -271,7 +294,9 @@ if (admitted != null) { handler.accept(leader, admitted); }
   public void handleNativeWrite(Connection connection, Write write) {
     int groupId = write.groupId();
     long sequence = write.writeSequence();
-    TransactionId transactionId = write.transactionId(); WriteCallback callback = new NativeResponder(results, connection, transactionId, groupId, sequence);
+    TransactionId transactionId = write.transactionId();
+    WriteCallback callback =
+        new NativeResponder(results, connection, transactionId, groupId, sequence);
     // Each voting write has its own wrapper, which would displace the producer's connections.
     Connection producer =
         connection instanceof VoteSender.VotingConnection voting ? voting.producer() : connection;
@@ -289,7 +314,10 @@ if (admitted != null) { handler.accept(leader, admitted); }
             callback,
             connection instanceof VoteSender.VotingConnection,
             /* hasUniqueSequences= */ true);
-    Partition partition = admitTransactionalBatch(groupId, request); if (partition == null) { return; }
+    Partition partition = admitTransactionalBatch(groupId, request);
+    if (partition == null) {
+      return;
+    }
     if (RecordBatches.isTransactional(batch)
         || RecordBatches.getProducerId(batch) != NO_PRODUCER_ID) {
       request.refuse(ErrorCode.INVALID_REQUEST);
@@ -336,8 +364,9 @@ if (admitted != null) { handler.accept(leader, admitted); }
   }
 
   private @Nullable Partition admitTransactionalBatch(int groupId, WriteRequest request) {
-boolean isNative = request.kind() == WriteKind.NATIVE;
-return admitBatch(groupId, request.batch(), isNative, request, request.callback()); }
+    boolean isNative = request.kind() == WriteKind.NATIVE;
+    return admitBatch(groupId, request.batch(), isNative, request, request.callback());
+  }
 
   /**
    * Returns the partition if it is led here and accepts {@code batch}; otherwise refuses.
@@ -346,11 +375,7 @@ return admitBatch(groupId, request.batch(), isNative, request, request.callback(
    *     then exempt from the topic's settings, which may have changed since its original was stored
    */
   private @Nullable Partition admitBatch(
-      int groupId,
-      byte[] batch,
-      boolean isNative,
-      RetryCheck retryCheck,
-      WriteCallback callback) {
+      int groupId, byte[] batch, boolean isNative, RetryCheck retryCheck, WriteCallback callback) {
     Partition partition = partitions.get(groupId);
     PartitionLeader leader = partition == null ? null : partition.getLeader();
     ErrorCode error;
@@ -392,7 +417,8 @@ return admitBatch(groupId, request.batch(), isNative, request, request.callback(
   }
 
   /** Requires that {@code partition} is led here. */
-private void submitTransactionalWrite(Partition partition,
+  private void submitTransactionalWrite(
+      Partition partition,
       WriteRequest request,
       String principal,
       @Nullable Connection connection,
@@ -407,14 +433,24 @@ private void submitTransactionalWrite(Partition partition,
         && request.timeoutMillis() > Limits.MAX_TRANSACTION_TIMEOUT_MILLIS) {
       request.refuse(ErrorCode.LIMIT_EXCEEDED);
     } else {
-      WriteCallback admitted = partition.requestBudget.admitWrite(request.batch().length, request.callback());
-if (admitted != null) { routeTransactionalWrite(partition.getGroupId(), partition, request.withCallback(admitted), principal, connection, registrar); }
+      WriteCallback admitted =
+          partition.requestBudget.admitWrite(request.batch().length, request.callback());
+      if (admitted != null) {
+        routeTransactionalWrite(
+            partition.getGroupId(),
+            partition,
+            request.withCallback(admitted),
+            principal,
+            connection,
+            registrar);
+      }
     }
   }
 
   /** Writes that wait for a producer check or for {@code registrar} come back here, in order. */
   private void routeTransactionalWrite(
-      int groupId, @Nullable Partition partition,
+      int groupId,
+      @Nullable Partition partition,
       WriteRequest request,
       String principal,
       @Nullable Connection connection,
@@ -450,7 +486,8 @@ if (admitted != null) { routeTransactionalWrite(partition.getGroupId(), partitio
       @Nullable WriteRegistrar registrar) {
     return error -> {
       if (error == ErrorCode.NONE) {
-        routeTransactionalWrite(groupId, partitions.get(groupId), request, principal, connection, registrar);
+        routeTransactionalWrite(
+            groupId, partitions.get(groupId), request, principal, connection, registrar);
       } else {
         request.refuse(error);
       }

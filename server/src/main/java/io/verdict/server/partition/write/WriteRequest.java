@@ -1,8 +1,8 @@
 package io.verdict.server.partition.write;
-import io.verdict.server.partition.PartitionLeader;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.partition.PartitionLeader;
 import io.verdict.server.partition.log.WriteEntry;
 import io.verdict.server.partition.log.WriteKind;
 import io.verdict.server.partition.producer.SequenceOwner;
@@ -27,7 +27,8 @@ public record WriteRequest(
     byte[] batch,
     WriteCallback callback,
     boolean carriesCommit,
-    boolean hasUniqueSequences) implements RetryCheck {
+    boolean hasUniqueSequences)
+    implements RetryCheck {
   WriteRequest(
       WriteKind kind,
       TransactionId transactionId,
@@ -72,9 +73,12 @@ public record WriteRequest(
         && sequence < previous.nextSequence();
   }
 
-  @Override public boolean isRetry(PartitionLeader leader) { return hasUsedSequence(leader.getSequenceState(getProducerId())); }
+  @Override
+  public boolean isRetry(PartitionLeader leader) {
+    return hasUsedSequence(leader.getSequenceState(getProducerId()));
+  }
 
-/** {@code logSequence} is this write's sequence, unwrapped. */
+  /** {@code logSequence} is this write's sequence, unwrapped. */
   public byte[] encodeEntry(long logSequence, long baseOffset, int leaderEpoch) {
     return WriteEntry.encodeWrite(
         kind, transactionId, logSequence, timeoutMillis, batch, baseOffset, leaderEpoch);

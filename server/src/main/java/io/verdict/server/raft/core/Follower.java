@@ -1,6 +1,4 @@
 package io.verdict.server.raft.core;
-import io.verdict.server.raft.EntryPrefetcher;
-import java.util.ArrayList;
 
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
@@ -9,7 +7,9 @@ import io.verdict.protocol.message.RaftMessage.AppendBatchResponse;
 import io.verdict.protocol.message.RaftMessage.AppendResponse;
 import io.verdict.protocol.message.RaftMessage.AppendStatus;
 import io.verdict.protocol.net.Connection;
+import io.verdict.server.raft.EntryPrefetcher;
 import io.verdict.server.raft.context.LogContext;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,8 +51,6 @@ final class Follower implements Role {
   // These describe the follower's element of BatchReceiver's queue; stagedBytes is 0 without one.
   long firstStagedNanos;
   long stagedBytes;
-
-  
 
   Follower(RaftHost host, RaftReplica replica, int leaderId, Connection connection) {
     this.host = host;
@@ -99,7 +97,10 @@ final class Follower implements Role {
   }
 
   void stageEntry(LogEntry entry) {
-    if (stagedEntries == null) { stagedEntries = new ArrayList<>(); } stagedEntries.add(entry);
+    if (stagedEntries == null) {
+      stagedEntries = new ArrayList<>();
+    }
+    stagedEntries.add(entry);
     matchIndex++;
   }
 
@@ -123,7 +124,11 @@ final class Follower implements Role {
 
   /** Adds the staged entries to the log. It does not call the state machine. */
   void addStagedEntries() {
-    List<LogEntry> entries = stagedEntries; if (entries == null) { return; } stagedEntries = null;
+    List<LogEntry> entries = stagedEntries;
+    if (entries == null) {
+      return;
+    }
+    stagedEntries = null;
     log.addStagedEntries(entries, acknowledgedIndex);
     if (acknowledgedIndex < matchIndex) {
       host.scheduleFlush(replica);
@@ -131,7 +136,11 @@ final class Follower implements Role {
   }
 
   void applyStagedEntries() {
-    if (!isClosed) { if (stagedEntries != null && log.getStateMachine() instanceof EntryPrefetcher prefetcher) { prefetcher.prefetchEntries(stagedEntries); } addStagedEntries();
+    if (!isClosed) {
+      if (stagedEntries != null && log.getStateMachine() instanceof EntryPrefetcher prefetcher) {
+        prefetcher.prefetchEntries(stagedEntries);
+      }
+      addStagedEntries();
       applyEntries(Math.min(leaderCommitIndex, matchIndex));
     }
   }

@@ -44,13 +44,24 @@ public final class ReplicaLog implements LogContext {
   private long membershipIndex;
 
   /** It is not a lambda, whose allocation is slow; see journal/experiments/jit-compilation.md. */
-private final class SyncCompletion implements Runnable { private final long lastIndex; private final long expectedTruncationCount = truncationCount;
+  private final class SyncCompletion implements Runnable {
+    private final long lastIndex;
+    private final long expectedTruncationCount = truncationCount;
 
-SyncCompletion(long lastIndex) { this.lastIndex = lastIndex; }
+    SyncCompletion(long lastIndex) {
+      this.lastIndex = lastIndex;
+    }
 
-@Override public void run() { if (truncationCount == expectedTruncationCount) { syncedIndex = Math.max(syncedIndex, lastIndex); replica.onEntriesSynced(); } } }
+    @Override
+    public void run() {
+      if (truncationCount == expectedTruncationCount) {
+        syncedIndex = Math.max(syncedIndex, lastIndex);
+        replica.onEntriesSynced();
+      }
+    }
+  }
 
-ReplicaLog(
+  ReplicaLog(
       RaftHost host,
       RaftReplica replica,
       GroupLog storage,
