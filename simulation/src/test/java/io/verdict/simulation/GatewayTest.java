@@ -1,5 +1,6 @@
 package io.verdict.simulation;
 
+import io.verdict.protocol.message.GatewayMessage.ProbeGateway;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -143,6 +144,30 @@ class GatewayTest {
     findGateway().getProcess().pauseFor(ofSeconds(5));
 
     assertThat(measureGatewayChange()).isLessThan(ofMillis(350));
+  }
+
+  @Test
+  void probesMostlyOneGatewayAndNotForEachCommit() {
+    for (int count = 0; count < 40; count++) {
+      measureCheckout();
+      scenario.runFor(ofMillis(250));
+    }
+
+    List<SentMessage> probes =
+        messages.stream().filter(sent -> sent.message() instanceof ProbeGateway).toList();
+    assertThat(probes).hasSizeLessThan(25);
+    assertThat(probes).filteredOn(sent -> !sent.target().equals(gatewayHost)).hasSizeBetween(1, 3);
+  }
+
+  @Test
+  void leavesAPausedGatewayWhileIdle() {
+    String pausedHost = gatewayHost;
+    findGateway().getProcess().pauseFor(ofSeconds(5));
+    scenario.runFor(ofMillis(1_300));
+    scenario.startCheckout(producer, Api.COMMIT_RECORDS, Intent.COMMIT);
+    scenario.runFor(ofMillis(10));
+
+    assertThat(gatewayHost).isNotEqualTo(pausedHost);
   }
 
   @Test

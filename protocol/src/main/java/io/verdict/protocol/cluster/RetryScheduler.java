@@ -293,6 +293,11 @@ public final class RetryScheduler implements ClusterView.Listener {
     return first != null;
   }
 
+  /** Returns {@link #getWaitNanos} of the request that was added first, or 0 without any. */
+  public long getOldestWaitNanos() {
+    return first == null ? 0 : getWaitNanos(first);
+  }
+
   /** Removes all requests. */
   public void clearRequests() {
     while (first != null) {

@@ -28,10 +28,15 @@ public interface ClusterMetadata {
   /** Returns whether a broker is alive and not demoted, so that new work should use it. */
   default boolean isInService(int nodeId) {
     BrokerMetadata broker = getBroker(nodeId);
-    return broker != null
-        && broker.alive()
-        && getImpairments().stream()
-            .noneMatch(impairment -> impairment.nodeId() == nodeId && impairment.demoted());
+    if (broker == null || !broker.alive()) {
+      return false;
+    }
+    for (Impairment impairment : getImpairments()) {
+      if (impairment.nodeId() == nodeId && impairment.demoted()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @Nullable TopicMetadata getTopic(String name);

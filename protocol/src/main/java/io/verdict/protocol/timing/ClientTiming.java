@@ -49,7 +49,12 @@ public record ClientTiming(Timing base) {
     return 5 * getGatewayProbeIntervalNanos();
   }
 
-  /** Returns the longest time between two comparisons of the gateways. */
+  /** Returns the longest time between two comparisons of the gateways, which test the standby. */
+  public long getStandbyProbeIntervalNanos() {
+    return 5 * getGatewayProbeIntervalNanos();
+  }
+
+  /** Returns the longest time between two probes of the active gateway. */
   public long getGatewayProbeIntervalNanos() {
     return 2 * base.getDurableResponseNanos();
   }

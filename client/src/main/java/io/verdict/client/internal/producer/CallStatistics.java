@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts a producer's commit calls, which no node can time as a whole. It is thread-safe. */
 public final class CallStatistics {
-  private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+  private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   private long nextReportNanos;
   private LatencyHistogram latency = new LatencyHistogram();
+  private boolean hasCalls;
   private long unknownCount;
   private long refusedCount;
 
@@ -21,6 +22,7 @@ public final class CallStatistics {
     if (outcome instanceof Unknown unknown && unknown.attemptCount() == 0) {
       recordRefusal();
     } else {
+      hasCalls = true;
       latency.recordDuration(durationNanos);
       unknownCount += outcome instanceof Unknown ? 1 : 0;
     }
@@ -28,13 +30,14 @@ public final class CallStatistics {
 
   /** A refusal takes no time, and would hide the latency of the admitted calls. */
   public synchronized void recordRefusal() {
+    hasCalls = true;
     unknownCount++;
     refusedCount++;
   }
 
   /** Returns the calls since the previous report, or null if there are none or none is due. */
   public synchronized @Nullable CallReport takeReport(long nowNanos) {
-    if (nowNanos < nextReportNanos || (unknownCount == 0 && latency.getCount() == 0)) {
+    if (nowNanos < nextReportNanos || !hasCalls) {
       return null;
     }
     CallReport report =
@@ -44,6 +47,7 @@ public final class CallStatistics {
             unknownCount,
             refusedCount);
     latency = new LatencyHistogram();
+    hasCalls = false;
     unknownCount = 0;
     refusedCount = 0;
     nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;

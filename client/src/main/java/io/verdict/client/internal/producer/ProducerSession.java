@@ -114,6 +114,11 @@ public final class ProducerSession implements GatewayClient.Listener {
   }
 
   @Override
+  public void onGatewayProbe() {
+    cluster.reportCalls(registry.statistics);
+  }
+
+  @Override
   public void onGatewayStatus(GatewayStatus status) {
     credits.applyGrants(status);
     driver.admission.scheduleDrain();
@@ -163,7 +168,6 @@ public final class ProducerSession implements GatewayClient.Listener {
     reportQuorums();
     epochManager.advanceTime(nowNanos);
     driver.advanceTime(nowNanos);
-    cluster.reportCalls(registry.statistics);
     advanceClose();
   }
 

@@ -632,13 +632,16 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
         id = transaction.id;
       }
     }
+    if (id == null) {
+      return;
+    }
     long idleSinceNanos = nowNanos - getTiming().getFirstPingNanos();
     int[] idleGroupIds =
         groupIds.stream()
             .mapToInt(Integer::intValue)
             .filter(groupId -> !writeSender.leaders.wasUsedAfter(groupId, idleSinceNanos))
             .toArray();
-    if (id != null && idleGroupIds.length > 0) {
+    if (idleGroupIds.length > 0) {
       view.sendToLeaders(idleGroupIds, new BrokerMessage.ProducerPing(id.producerId(), id.epoch()));
     }
   }

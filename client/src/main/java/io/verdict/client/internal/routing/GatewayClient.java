@@ -57,6 +57,9 @@ public final class GatewayClient implements GatewayPool.Owner {
     /** Called after the requests to leaders with a new route have been resent. */
     default void onRouteChange() {}
 
+    /** Called after a probe, whose packet a report can share. */
+    default void onGatewayProbe() {}
+
     default void onResponse(Message message) {}
   }
 
@@ -84,6 +87,7 @@ public final class GatewayClient implements GatewayPool.Owner {
   private boolean[] diskFullFlags = {};
   private long unacknowledgedBytes;
   private long lastProbeNanos;
+  private long nextComparisonNanos;
   private long nextLeaderProbeNanos;
 
   public GatewayClient(EventLoop loop, ClientConfig config, Listener listener) {
@@ -151,7 +155,10 @@ public final class GatewayClient implements GatewayPool.Owner {
 
   /** Returns the age of the oldest evidence of any shard. */
   public long getLeaseAgeNanos() {
-    long oldestNanos = Arrays.stream(confirmationNanos).min().orElse(NEVER_CONFIRMED);
+    long oldestNanos = confirmationNanos.length == 0 ? NEVER_CONFIRMED : Long.MAX_VALUE;
+    for (long timeNanos : confirmationNanos) {
+      oldestNanos = Math.min(oldestNanos, timeNanos);
+    }
     return loop.getMonotonicNanos() - oldestNanos;
   }
 
@@ -350,20 +357,38 @@ public final class GatewayClient implements GatewayPool.Owner {
     }
     pool.checkGateways();
     Connection gateway = pool.getActiveConnection();
-    if (gateway != null && isProbeDue(gateway)) {
-      lastProbeNanos = loop.getActiveNanos();
-      pool.comparePaths(PathComparisons.GATEWAY, getBacklogNanos());
+    if (gateway != null) {
+      probeGatewaysIfDue(gateway);
     }
   }
 
-  private boolean isProbeDue(Connection gateway) {
+  /** The standby can win only against a slow answer, so a routine probe omits it. */
+  private void probeGatewaysIfDue(Connection gateway) {
     ClientTiming timing = getTiming();
     long nowNanos = loop.getActiveNanos();
-    boolean needsLease = getLeaseAgeNanos() > timing.getLeaseRenewalNanos();
-    long intervalNanos =
-        needsLease ? timing.base().getRoundTripNanos() : timing.getGatewayProbeIntervalNanos();
-    return nowNanos - lastProbeNanos >= intervalNanos
-        || (retries.hasRequests()
-            && nowNanos - gateway.getLastReceiveNanos() >= timing.getGatewayCheckNanos());
+    long probeAgeNanos = nowNanos - lastProbeNanos;
+    long roundTripNanos = timing.base().getRoundTripNanos();
+    long leaseAgeNanos = getLeaseAgeNanos();
+    boolean isSuspected =
+        (probeAgeNanos >= roundTripNanos
+                && (pool.hasUnansweredProbe()
+                    || leaseAgeNanos > timing.getLeaseRenewalNanos() + roundTripNanos))
+            || Math.min(retries.getOldestWaitNanos(), nowNanos - gateway.getLastReceiveNanos())
+                >= timing.getGatewayCheckNanos();
+    boolean isDue =
+        probeAgeNanos
+            >= (leaseAgeNanos > timing.getLeaseRenewalNanos()
+                ? roundTripNanos
+                : timing.getGatewayProbeIntervalNanos());
+    if (isSuspected || (isDue && nowNanos >= nextComparisonNanos)) {
+      nextComparisonNanos = nowNanos + timing.getStandbyProbeIntervalNanos();
+      pool.comparePaths(PathComparisons.GATEWAY, getBacklogNanos());
+    } else if (isDue) {
+      pool.probeActiveGateway();
+    } else {
+      return;
+    }
+    lastProbeNanos = nowNanos;
+    listener.onGatewayProbe();
   }
 }

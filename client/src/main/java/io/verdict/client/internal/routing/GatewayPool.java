@@ -50,6 +50,8 @@ final class GatewayPool {
   /** Replaces that for a broker outside the client's rack, so that the client soon returns. */
   private static final long MIN_REMOTE_LIFETIME_NANOS = SECONDS.toNanos(5);
 
+  private static final long NO_PROBE = Long.MAX_VALUE;
+
   /** What the pool needs from, and reports to, its owner. */
   interface Owner {
     @Nullable ClusterDescription getDescription();
@@ -142,6 +144,18 @@ final class GatewayPool {
         standby.connection.send(probe);
       }
     }
+  }
+
+  /** Requires an active gateway. */
+  void probeActiveGateway() {
+    Link gateway = requireNonNull(active);
+    gateway.unansweredProbeNanos = loop.getMonotonicNanos();
+    gateway.connection.send(new ProbeGateway(gateway.unansweredProbeNanos));
+  }
+
+  /** Returns whether the active gateway has not answered {@link #probeActiveGateway}. */
+  boolean hasUnansweredProbe() {
+    return active != null && active.unansweredProbeNanos != NO_PROBE;
   }
 
   /** Keeps the active gateway's lifetime from ending now. */
@@ -342,6 +356,7 @@ final class GatewayPool {
 
     int nodeId = NodeIdentity.NO_NODE;
     long clientId;
+    long unansweredProbeNanos = NO_PROBE;
 
     /** Whether its latest status had current evidence for every shard. */
     boolean showsQuorums;
@@ -416,6 +431,9 @@ final class GatewayPool {
       }
       if (message instanceof GatewayStatus status && !isClosed) {
         comparisons.recordAnswer(PathComparisons.GATEWAY, status.requestNanos(), this == active);
+        if (status.requestNanos() >= unansweredProbeNanos) {
+          unansweredProbeNanos = NO_PROBE;
+        }
         // The first status may precede the gateway's first poll of the controllers.
         showsQuorums = attempts.contains(this) || hasCurrentLease(status);
         if (attempts.remove(this)) {
