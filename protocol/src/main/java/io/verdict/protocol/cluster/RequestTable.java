@@ -71,7 +71,13 @@ public final class RequestTable<K, V> {
 
   /** Sends a request, which replaces any earlier one with {@code key}. */
   public void addRequest(K key, int groupId, Message message, V state) {
+    addRequest(key, groupId, message, state, Long.MAX_VALUE);
+  }
+
+  /** As above, with timeouts that leave time for a resend before {@code deadlineNanos}. */
+  public void addRequest(K key, int groupId, Message message, V state, long deadlineNanos) {
     Request<V> request = new Request<>(groupId, message, state, this);
+    request.setDeadline(deadlineNanos);
     Request<V> replaced = requests.put(key, request);
     if (replaced != null) {
       retries.removeRequest(replaced);

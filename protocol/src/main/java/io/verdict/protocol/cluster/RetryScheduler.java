@@ -74,6 +74,13 @@ public final class RetryScheduler implements ClusterView.Listener {
     /** When the request was added, made progress or had its route changed. */
     private long waitStartNanos;
 
+    private long deadlineNanos = Long.MAX_VALUE;
+
+    /** Sets the monotonic time at which its caller stops waiting, before it is added. */
+    final void setDeadline(long timeNanos) {
+      deadlineNanos = timeNanos;
+    }
+
     /** Returns the group whose route change causes a resend. */
     public abstract int getGroupId();
 
@@ -375,6 +382,11 @@ public final class RetryScheduler implements ClusterView.Listener {
     long limitNanos =
         Math.max(
             limits.getMaxResendNanos(), Math.min(timeoutNanos, PromiseLimits.COMMIT_NANOS / 2));
+    if (request.deadlineNanos != Long.MAX_VALUE) {
+      long remainingNanos = request.deadlineNanos - request.timeoutStartNanos;
+      limitNanos =
+          Math.min(limitNanos, Math.max(remainingNanos / 2, limits.getInitialResendNanos()));
+    }
     return request.timeoutStartNanos + Math.min(doubledNanos, limitNanos);
   }
 
