@@ -66,6 +66,15 @@ and the standby takes over if the gateway needs more than twice its time plus 15
   fixed when it was sent, so in a growing queue all of them expired and resent their records; changes of gateway resent them
   again. A timeout is now recomputed when it expires, and a measured queue widens the margin.
 
+### Fewer probes
+
+An idle producer sent 8 to 9 packets a second, which was 4,700 per broker with 10,000 producers. It renewed its evidence of the quorums every 0.6 s through both gateways, and acknowledged both answers.
+A producer with few commits also probed both for most commits, since its gateway had been silent before the request began.
+
+The standby can win only against an answer that takes over 150 ms. So a routine probe now goes to the active gateway alone. Both are probed when that answer is 100 ms late or
+leaves the evidence stale, when a request and the silence are both 50 ms old, and every 5 s. A call report shares a probe's packet.
+The remaining 1.7 probes a second follow from the refusal limit of 2.4 s: evidence that is renewed later would not outlast an election.
+
 ## One retry mechanism
 
 `RetryScheduler` replaced the loops for writes, decisions, offsets, admin requests, Kafka producers' requests, producer checks,

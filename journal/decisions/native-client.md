@@ -47,6 +47,11 @@ for in vain fails as soon as another flush would queue behind it.
 have one record. The encoder writes one array of the exact size; a test compares it with Kafka's
 output byte for byte.
 
+**Shared metadata.** Each producer held its own image, over 1 MB at 12,000 partitions. The producers of an event loop now share
+immutable images (`SharedImages`). An update maps an image to another, and the loop remembers its last 16 such transitions. So
+a producer still knows only what it has received itself. One image per process would have told every producer of a failure as soon as one had heard of it.
+The cost is a shallow copy of the partition table per update.
+
 ## Bugs found
 
 - `compression.type=ZSTD` passed validation and then failed, because Kafka's lookup is

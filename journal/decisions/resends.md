@@ -37,6 +37,12 @@ A gateway forwards nothing to a shard without a quorum, and a restarted former l
 566aad4 refused nothing and had no `UNKNOWN`, except in `quorum-loss`. There the election ended 0.3 s after the majority returned, and the rest passed while one event
 loop, which led all six groups, decided the backlog with a cold follower. In the slowest 1% of `failures`, write and vote resends took 88 ms each, which includes the failure's detection.
 
+## A call that is nearly over
+
+Refusals can hold a partition's writes for seconds, and that wait counts as a response time. The commit request that followed then had a timeout of up to 5 s, beyond the end of its call,
+so one lost request ended in `UNKNOWN`. `TransactionTest.keepsFlushOrderThroughErrorsLossAndResets` failed that way with 10 of 200 seeds. A commit request's timeout is now at most half of
+its call's remaining time, but at least 1 s, and all 200 pass. The budget still applies.
+
 ## Cold starts
 
 With a burst of 3 and 4 tokens per second, a cold cluster that was offered about 500 checkouts/s still got 4,000 to 5,000 writes/s through its gateways, and completed fewer than 100.

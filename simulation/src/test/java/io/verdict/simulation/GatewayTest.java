@@ -1,6 +1,5 @@
 package io.verdict.simulation;
 
-import io.verdict.protocol.message.GatewayMessage.ProbeGateway;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import io.verdict.protocol.message.GatewayMessage.AttachProducer;
 import io.verdict.protocol.message.GatewayMessage.ClientRequest;
 import io.verdict.protocol.message.GatewayMessage.ClientResponse;
 import io.verdict.protocol.message.GatewayMessage.Forward;
+import io.verdict.protocol.message.GatewayMessage.ProbeGateway;
 import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.GatewayMessage.WriteVote;
@@ -154,7 +154,11 @@ class GatewayTest {
     }
 
     List<SentMessage> probes =
-        messages.stream().filter(sent -> sent.message() instanceof ProbeGateway).toList();
+        messages.stream()
+            .filter(
+                sent ->
+                    sent.source().equals(producerHost) && sent.message() instanceof ProbeGateway)
+            .toList();
     assertThat(probes).hasSizeLessThan(25);
     assertThat(probes).filteredOn(sent -> !sent.target().equals(gatewayHost)).hasSizeBetween(1, 3);
   }

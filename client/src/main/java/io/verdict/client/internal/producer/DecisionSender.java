@@ -160,7 +160,10 @@ final class DecisionSender {
   private void addRequest(TransactionState transaction, Message message) {
     CommitCall call = transaction.getCommitCall();
     requests.addRequest(
-        transaction.id, GroupIds.getShardGroupId(transaction.id.shard()), message, transaction,
+        transaction.id,
+        GroupIds.getShardGroupId(transaction.id.shard()),
+        message,
+        transaction,
         call == null || transaction.progress.abortSent ? Long.MAX_VALUE : call.deadlineNanos);
   }
 
