@@ -116,8 +116,9 @@ class BrokerFailoverTest {
 
     // The fourth hop is the fetch response.
     assertThat(countHopsUntil(() -> recordCounts[sharedIndex] == 2)).isLessThanOrEqualTo(4);
-    assertThat(countHopsUntil(() -> recordCounts[failedIndex] == 2)).isLessThanOrEqualTo(13);
-    scenario.runFor(ofSeconds(1));
+    // A resent write would be answered after as many hops.
+    assertThat(countHopsUntil(() -> !blocker.isPending())).isLessThanOrEqualTo(13);
+    scenario.runFor(ofMillis(100));
     assertThat(blocker.getProducerResult()).isEqualTo(Result.COMMITTED);
     assertThat(recordCounts[sharedIndex]).isEqualTo(3);
     assertThat(recordCounts[failedIndex]).isEqualTo(2);

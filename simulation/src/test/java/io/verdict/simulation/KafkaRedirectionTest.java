@@ -222,6 +222,21 @@ class KafkaRedirectionTest {
   }
 
   @Test
+  void promptsAConsumerOnceForAPausedBroker() {
+    Exchange first = startParkedFetch();
+    findFollower().getProcess().pause();
+    assertThat(first.awaitResponse(ofMillis(300)).errorCounts())
+        .containsKey(Errors.NOT_LEADER_OR_FOLLOWER);
+
+    Exchange second = startParkedFetch();
+    scenario.runFor(ofSeconds(2));
+
+    assertThat(scenario.cluster.getMetadata().getBroker(findFollower().getNodeId()).alive())
+        .isFalse();
+    assertThat(second.response).isNull();
+  }
+
+  @Test
   void omitsPausedBrokerFromMetadata() {
     leader.getProcess().pause();
     scenario.runFor(ofMillis(300));

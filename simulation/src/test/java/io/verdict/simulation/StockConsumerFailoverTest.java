@@ -53,6 +53,22 @@ class StockConsumerFailoverTest {
     assertDeliveryAfter(ofMillis(600));
   }
 
+  /** A range or a round-robin assignor gives each of three members such a share. */
+  @Test
+  void leadsAMembersPartitionsInSeveralRacks() {
+    var metadata = scenario.cluster.getMetadata();
+    int[] groupIds = metadata.getTopic(Topics.PERMANENT.get(0)).groupIds();
+
+    for (int[] indexes : new int[][] {{0, 1, 2}, {3, 4, 5}, {0, 3, 6}, {1, 4, 7}, {2, 5, 8}}) {
+      assertThat(
+              IntStream.of(indexes)
+                  .map(index -> metadata.getPartition(groupIds[index]).leaderId())
+                  .mapToObj(leaderId -> metadata.getBroker(leaderId).rack())
+                  .distinct())
+          .hasSizeGreaterThan(1);
+    }
+  }
+
   @Test
   void asksNoSilentBrokerThatItHasLeftEarlier() {
     rack.get(0).getProcess().pauseFor(ofSeconds(2));

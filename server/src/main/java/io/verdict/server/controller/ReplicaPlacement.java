@@ -65,7 +65,37 @@ final class ReplicaPlacement {
       }
       candidates.add(current);
     }
-    return placements;
+    return mixLeaderRacks(placements);
+  }
+
+  /**
+   * Orders the placements so that neither a range of partitions nor every n-th one is led in a
+   * single rack. Only another broker can tell a stock consumer that its brokers are silent.
+   */
+  private static List<List<BrokerMetadata>> mixLeaderRacks(List<List<BrokerMetadata>> placements) {
+    Map<String, Deque<List<BrokerMetadata>>> placementsByRack = new LinkedHashMap<>();
+    for (List<BrokerMetadata> replicas : placements) {
+      placementsByRack
+          .computeIfAbsent(Objects.requireNonNullElse(replicas.get(0).rack(), ""), unused -> new ArrayDeque<>())
+          .add(replicas);
+    }
+    List<Deque<List<BrokerMetadata>>> racks = List.copyOf(placementsByRack.values());
+    if (racks.size() < 2) {
+      return placements;
+    }
+    List<List<BrokerMetadata>> mixed = new ArrayList<>();
+    for (int index = 0; mixed.size() < placements.size(); index++) {
+      // Unlike the index, the sum of its digits has no period.
+      int digitSum = 0;
+      for (int rest = index; rest > 0; rest /= racks.size()) {
+        digitSum += rest % racks.size();
+      }
+      Deque<List<BrokerMetadata>> rack = racks.get(digitSum % racks.size());
+      if (!rack.isEmpty()) {
+        mixed.add(rack.remove());
+      }
+    }
+    return mixed;
   }
 
   /**

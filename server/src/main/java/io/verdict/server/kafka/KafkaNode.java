@@ -1,6 +1,7 @@
 package io.verdict.server.kafka;
 
 import io.verdict.server.kafka.admin.AdminApis;
+import io.verdict.server.kafka.common.FailoverQueue;
 import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaTransport;
@@ -31,8 +32,9 @@ public final class KafkaNode {
   public KafkaLoop startLoop(LoopContext context, @Nullable Broker broker) {
     KafkaLoop loop = new KafkaLoop(resources, context, broker);
     ProxyForwarder proxy = new ProxyForwarder(loop);
-    fetchNode.startLoop(loop, proxy);
-    MetadataApis.registerHandlers(loop);
+    FailoverQueue failovers = new FailoverQueue(context);
+    fetchNode.startLoop(loop, proxy, failovers);
+    MetadataApis.registerHandlers(loop, failovers);
     ProduceApis.registerHandlers(loop, proxy);
     AdminApis.registerHandlers(loop, proxy);
     resources.addLoop(loop);

@@ -40,7 +40,7 @@ public final class FailoverQueue implements ClusterView.Listener {
   /** Further failed attempts to connect to these nodes hold nothing. */
   private final Set<Integer> disconnectedNodeIds = new HashSet<>();
 
-  /** At most one per connection. */
+  /** At most one per connection, and one of the notifier. */
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
 
   private List<BrokerMetadata> servingBrokers = List.of();

@@ -1,5 +1,6 @@
 package io.verdict.server.kafka.fetch;
 
+import io.verdict.server.kafka.common.FailoverQueue;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
@@ -20,13 +21,15 @@ final class BrokerFailureNotifier implements ClusterView.Listener {
   private static final long NOTIFICATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final LoopContext context;
+  private final FailoverQueue failovers;
   private final Set<FetchSession> sessions = new LinkedHashSet<>();
 
   private boolean isNotificationPending;
   private Set<Integer> liveBrokerIds = Set.of();
   private Set<Integer> servingBrokerIds = Set.of();
 
-  BrokerFailureNotifier(LoopContext context) {
+  BrokerFailureNotifier(LoopContext context, FailoverQueue failovers) {
+    this.failovers = failovers;
     this.context = context;
     context.cluster().addListener(this);
   }
@@ -51,9 +54,13 @@ final class BrokerFailureNotifier implements ClusterView.Listener {
             .collect(Collectors.toSet());
     servingBrokerIds =
         liveBrokerIds.stream().filter(metadata::isInService).collect(Collectors.toSet());
+    // A notification makes librdkafka pause a partition for 500 ms. So there is none when a demoted
+    // broker that leads nothing is later declared down.
     boolean hasFailure =
-        !liveBrokerIds.containsAll(previousLiveIds)
-            || (changedGroupIds.length > 0 && !servingBrokerIds.containsAll(previousServingIds));
+        changedGroupIds.length > 0
+            ? !liveBrokerIds.containsAll(previousLiveIds)
+                || !servingBrokerIds.containsAll(previousServingIds)
+            : !liveBrokerIds.containsAll(previousServingIds);
     if (hasFailure && !isNotificationPending) {
       isNotificationPending = true;
       context.loop().schedule(NOTIFICATION_DELAY_NANOS, this::notifySessions);
@@ -61,7 +68,9 @@ final class BrokerFailureNotifier implements ClusterView.Listener {
   }
 
   private void notifySessions() {
-    isNotificationPending = false;
     List.copyOf(sessions).forEach(FetchSession::requestMetadataRefresh);
+    // The refresh waits in the same queue, so it covers the failures up to and including the
+    // metadata change that releases it.
+    failovers.runAfterFailover(() -> context.loop().execute(() -> isNotificationPending = false));
   }
 }

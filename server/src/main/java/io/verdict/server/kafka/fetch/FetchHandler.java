@@ -1,5 +1,6 @@
 package io.verdict.server.kafka.fetch;
 
+import io.verdict.server.kafka.common.FailoverQueue;
 import io.verdict.server.kafka.connection.ApiHandler;
 import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaLoop;
@@ -25,11 +26,11 @@ final class FetchHandler implements ApiHandler<FetchRequestData> {
   private final ProxyForwarder proxy;
   private final BrokerFailureNotifier failureNotifier;
 
-  FetchHandler(KafkaLoop loop, FetchNode node, ProxyForwarder proxy) {
+  FetchHandler(KafkaLoop loop, FetchNode node, ProxyForwarder proxy, FailoverQueue failovers) {
     this.loop = loop;
     this.node = node;
     this.proxy = proxy;
-    this.failureNotifier = new BrokerFailureNotifier(loop.getContext());
+    this.failureNotifier = new BrokerFailureNotifier(loop.getContext(), failovers);
   }
 
   @Override

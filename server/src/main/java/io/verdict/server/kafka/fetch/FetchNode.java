@@ -1,6 +1,7 @@
 package io.verdict.server.kafka.fetch;
 
 import io.verdict.protocol.message.ProxyMessage.ReadBatches;
+import io.verdict.server.kafka.common.FailoverQueue;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.proxy.ProxyForwarder;
 import java.util.Objects;
@@ -17,13 +18,13 @@ public final class FetchNode {
   }
 
   /** Creates the handlers of one event loop; called on that loop. */
-  public void startLoop(KafkaLoop loop, ProxyForwarder proxy) {
+  public void startLoop(KafkaLoop loop, ProxyForwarder proxy, FailoverQueue failovers) {
     watchers.set(loop.getContext().loopIndex(), new PartitionWatcher(loop));
     proxy.registerHandler(
         ReadBatches.class,
         (owner, groupId, read, callback) ->
             new ProxyRead(owner, getWatcher(owner), groupId, read, callback).startRead());
-    loop.registerHandler(ApiKeys.FETCH, 4, 18, new FetchHandler(loop, this, proxy));
+    loop.registerHandler(ApiKeys.FETCH, 4, 18, new FetchHandler(loop, this, proxy, failovers));
     loop.registerHandler(ApiKeys.LIST_OFFSETS, 1, 6, new ListOffsetsHandler(loop, proxy));
     loop.registerHandler(
         ApiKeys.OFFSET_FOR_LEADER_EPOCH, 2, 4, new OffsetForLeaderEpochHandler(loop));

@@ -8,8 +8,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 public final class MetadataApis {
   private MetadataApis() {}
 
-  public static void registerHandlers(KafkaLoop loop) {
-    FailoverQueue failovers = new FailoverQueue(loop.getContext());
+  public static void registerHandlers(KafkaLoop loop, FailoverQueue failovers) {
     loop.registerHandler(ApiKeys.METADATA, 0, 13, new MetadataHandler(loop, failovers));
     loop.registerHandler(ApiKeys.FIND_COORDINATOR, 0, 6, new FindCoordinatorHandler(loop));
     loop.registerHandler(ApiKeys.DESCRIBE_CLUSTER, 0, 2, new DescribeClusterHandler(loop));
