@@ -81,6 +81,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Tagged optional fields](decisions/tagged-fields.md)
 - [The timing model and the cluster version](decisions/timing-model.md)
 - [Why checkouts still waited for earlier transactions](decisions/waiting-for-earlier-transactions.md)
+- [A broker's failure aborts the attempts that wait for it](decisions/withdrawn-attempts.md)
 - [A node compiles its code on a scratch cluster](decisions/warm-up.md)
 - [Wire codec](decisions/wire-codec.md)
 

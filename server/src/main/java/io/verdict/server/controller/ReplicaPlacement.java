@@ -76,7 +76,8 @@ final class ReplicaPlacement {
     Map<String, Deque<List<BrokerMetadata>>> placementsByRack = new LinkedHashMap<>();
     for (List<BrokerMetadata> replicas : placements) {
       placementsByRack
-          .computeIfAbsent(Objects.requireNonNullElse(replicas.get(0).rack(), ""), unused -> new ArrayDeque<>())
+          .computeIfAbsent(
+              Objects.requireNonNullElse(replicas.get(0).rack(), ""), unused -> new ArrayDeque<>())
           .add(replicas);
     }
     List<Deque<List<BrokerMetadata>>> racks = List.copyOf(placementsByRack.values());

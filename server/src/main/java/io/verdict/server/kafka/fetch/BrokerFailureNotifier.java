@@ -1,9 +1,9 @@
 package io.verdict.server.kafka.fetch;
 
-import io.verdict.server.kafka.common.FailoverQueue;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.server.kafka.common.FailoverQueue;
 import io.verdict.server.runtime.LoopContext;
 import java.util.LinkedHashSet;
 import java.util.List;
