@@ -1,5 +1,13 @@
 package io.verdict.cli;
 
+import java.time.Duration;
+import java.util.ArrayList;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import io.verdict.client.consumer.AtMostOnceConsumer;
+import io.verdict.client.consumer.RecordHandler;
+import io.verdict.client.consumer.ReconciliationCause;
+import io.verdict.client.consumer.CallNotSentException;
 import static io.verdict.protocol.ErrorCode.NOT_AUTHORIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -203,6 +211,65 @@ class NativeSecurityIT {
       assertThat(producer.commitTransaction(producer.beginTransaction("charge:1")))
           .isInstanceOf(Committed.class);
     }
+  }
+
+  /** The second record's claim is a duplicate, so every kind of request is sent. */
+  @Test
+  void chargesWithOnlyTheDocumentedPermissions() throws IOException {
+    secure.runAdminCommand("topic create charged --partitions 1 --replication-factor 1");
+    try (var producer =
+        openProducer(secure.createUser("shop", "--operation write --topic charged"))) {
+      Transaction transaction = producer.beginTransaction();
+      for (String value : List.of("first", "second")) {
+        producer.sendRecord(transaction, new ProducerRecord<>("charged", "order", value));
+      }
+      assertThat(producer.commitTransaction(transaction)).isInstanceOf(Committed.class);
+    }
+    Map<String, Object> properties =
+        secure.createUser(
+            "charger",
+            "--operation read --topic charged --group charges",
+            "--operation read --group charges.completed",
+            "--operation write --key claim: --prefix");
+    assertThat(secure.runCommand(properties, "key cutover now").error())
+        .contains("alter on the cluster");
+    properties.put("group.id", "charges");
+    properties.put("key.deserializer", StringDeserializer.class);
+    properties.put("value.deserializer", StringDeserializer.class);
+    List<String> calls = new ArrayList<>();
+    RecordHandler<String, String> handler =
+        new RecordHandler<>() {
+          @Override
+          public String getIdempotencyKey(ConsumerRecord<String, String> order) {
+            return "claim:" + order.key();
+          }
+
+          @Override
+          public void processRecord(ConsumerRecord<String, String> order) {
+            calls.add(order.value());
+            if (calls.size() == 1) {
+              throw new CallNotSentException("Injected", null);
+            }
+          }
+
+          @Override
+          public void reconcileRecord(
+              ConsumerRecord<String, String> order, ReconciliationCause cause) {
+            calls.add(cause.reason() + " " + order.value());
+          }
+        };
+
+    try (var consumer =
+        AtMostOnceConsumer.open(properties, List.of("charged"), handler, Runnable::run)) {
+      await()
+          .pollInSameThread()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> consumer.processRecords(Duration.ofMillis(100)) > 0 && calls.size() == 3);
+    }
+
+    secure.runAdminCommand("topic delete charged");
+    secure.waitForMetadata();
+    assertThat(calls).containsExactly("first", "first", "ALREADY_CLAIMED second");
   }
 
   @Test
