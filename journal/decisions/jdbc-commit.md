@@ -13,7 +13,7 @@
 | Its own small pool | Common pools handle `XAConnection` only together with a JTA transaction manager. |
 
 **PostgreSQL's silent rollback.** After a failed statement that the application has caught, `PREPARE TRANSACTION` succeeds as a `ROLLBACK`. The records would then commit
-without their row. So the branch must appear in `recover` before the commit request leaves, which costs one query.
+without their row. So the branch must answer `SELECT 1` before its prepare. With another database, or a connection that the application has closed, it must appear in `recover` instead.
 
 **`XAER_NOTA`** cannot tell a branch that another instance settled from one that an asynchronous replica lost. A marker row could, but it would add a table and a write to every checkout.
 
@@ -25,7 +25,21 @@ without their row. So the branch must appear in `recover` before the commit requ
 | `verdict-jdbc` | 481, 493, 566 | 28–32 / 45–53 | 26–31 / 43–54 |
 | An outbox, polled in batches of 500 | 6,179, 6,108, 5,109 | 2.0–2.3 / 10–14 | 1,435–3,624 / 1,636–4,664 |
 
-The outbox takes ten times the checkouts per connection, because its caller waits for one local commit and its relay batches. Its relay fell behind at that rate.
-Most of `verdict-jdbc`'s time was the cluster's commit on those saturated cores, so this needs a run with a machine for each part.
+The outbox took ten times the checkouts, but its relay fell behind. A wall-clock profile gave two causes.
+
+1. **The closed loop.** A call spent 87% of its time in the cluster's commit, on saturated cores. An outbox's caller waits for no replicated commit, and its relay has one transaction per 500 orders.
+2. **`recover` after every prepare,** the first check for the silent rollback. It lists and parses every prepared branch, so the total cost was quadratic in the concurrent calls. `SELECT 1` replaced it.
+
+Checkouts/s in three alternating runs of 4 to 6 s. Rows and records agreed in every run.
+
+| Setup | Threads | With `recover` | With `SELECT 1` | The outbox |
+|---|---|---|---|---|
+| 4 nodes, PostgreSQL and the load on 3 cores | 128 | 869, 1,049, 847 | 1,769, 1,878, 1,540 | |
+| 9 nodes, PostgreSQL and the load on 32 vCPUs | 16 | 2,158, 2,323, 2,544 | 2,705, 2,642, 2,732 | 12,261, 12,585, 12,676 |
+| | 64 | 4,350, 5,357, 5,816 | 5,255, 6,377, 6,986 | |
+
+At 64 threads the ranges overlap. At 16, a call takes 5.8 ms against the outbox's 1.2, and its record arrives after 4.9 ms against 13. The remaining factor of 4.6 is that latency: two database commits and the cluster's, in sequence.
+
+**Not built:** returning the connection during the cluster's commit. Calls that wait for a prepared branch's locks could then hold every connection that its commit needs.
 
 **Tests:** `JdbcCommitterIT` crashes the application, PostgreSQL and the leaders at each step, and restores a backup under a prepared branch.
