@@ -213,12 +213,19 @@ class NativeSecurityIT {
     }
   }
 
-  /** The second record's claim is a duplicate, so every kind of request is sent. */
+  /** A group creates the offsets topic, which the shared cluster's audit does not expect. */
   @Test
-  void chargesWithOnlyTheDocumentedPermissions() throws IOException {
-    secure.runAdminCommand("topic create charged --partitions 1 --replication-factor 1");
+  void chargesWithOnlyTheDocumentedPermissions(@TempDir Path directory) throws Exception {
+    try (SecureCluster cluster = SecureCluster.startCluster(directory, 1, 1)) {
+      checkCharges(cluster);
+    }
+  }
+
+  /** The second record's claim is a duplicate, so every kind of request is sent. */
+  private static void checkCharges(SecureCluster cluster) throws IOException {
+    cluster.runAdminCommand("topic create charged --partitions 1 --replication-factor 1");
     try (var producer =
-        openProducer(secure.createUser("shop", "--operation write --topic charged"))) {
+        openProducer(cluster.createUser("shop", "--operation write --topic charged"))) {
       Transaction transaction = producer.beginTransaction();
       for (String value : List.of("first", "second")) {
         producer.sendRecord(transaction, new ProducerRecord<>("charged", "order", value));
@@ -226,12 +233,12 @@ class NativeSecurityIT {
       assertThat(producer.commitTransaction(transaction)).isInstanceOf(Committed.class);
     }
     Map<String, Object> properties =
-        secure.createUser(
+        cluster.createUser(
             "charger",
             "--operation read --topic charged --group charges",
             "--operation read --group charges.completed",
             "--operation write --key claim: --prefix");
-    assertThat(secure.runCommand(properties, "key cutover now").error())
+    assertThat(cluster.runCommand(properties, "key cutover now").error())
         .contains("alter on the cluster");
     properties.put("group.id", "charges");
     properties.put("key.deserializer", StringDeserializer.class);
@@ -267,8 +274,6 @@ class NativeSecurityIT {
           .until(() -> consumer.processRecords(Duration.ofMillis(100)) > 0 && calls.size() == 3);
     }
 
-    secure.runAdminCommand("topic delete charged");
-    secure.waitForMetadata();
     assertThat(calls).containsExactly("first", "first", "ALREADY_CLAIMED second");
   }
 
