@@ -65,3 +65,7 @@ So the failovers must release the bystanders sooner, and the calm path must send
 | `workloads/sale` | 70,000 to 100,000/s of 120,000/s, and 2.6 million checkouts failed. The run was stopped without a check | The load machines again, which had under one idle core. An idle producer sends 9 packets a second, so 10,000 of them take half of a broker's packets at 40,000/s. After the load, 1.5 million records stayed undelivered for 45 s; the cause is unknown |
 
 **Mistake:** the first runs left the stock consumers' receive buffer at 64 KiB, beside packets of 60,000 bytes. The fetch then took 940 to 1,430 ms of the slowest 1%, and the p99 was 814 and 1,479 ms.
+
+## After the write ticks and the shorter failovers
+
+The questions for a second cluster: do the gains that one machine and the simulator showed hold on a real network, and why did the sale leave records undelivered?
