@@ -258,10 +258,11 @@ public sealed interface RaftMessage extends Message.NodeOnly {
    * commitIndex} and ends in {@code lastTerm} or later.
    *
    * @param canLead whether the sender could campaign now
+   * @param isImpaired the sender's judgement of itself, which all voters then share
    */
   @Tag(24)
   record Suspicion(
-      int groupId, long term, long commitIndex, long lastIndex, long lastTerm, boolean canLead)
+      int groupId, long term, long commitIndex, long lastIndex, long lastTerm, boolean canLead, boolean isImpaired)
       implements RaftMessage, GroupMessage {}
 
   /** Asks a replica to reject all terms below that of the appointee. */

@@ -226,8 +226,8 @@ final class Election implements LeaderSelection {
       replica.getPeerIds().forEach(id -> host.sendToNode(id, replica.getGroupId(), declined));
     } else if (resign.successorId() == NO_NODE) {
       onLeaderLoss("the leader resigned");
-      // There is no leader left that a pre-vote would protect.
-      if (staggerNanos == 0 && canLead()) {
+      // There is no leader left to protect, and without impairments all agree on the order.
+      if (staggerNanos == 0 && canLead() && health.getImpairments().isEmpty()) {
         requestVotes(/* acceptsEntries= */ false);
       }
     } else {
@@ -286,9 +286,7 @@ final class Election implements LeaderSelection {
       // A pre-vote would compete with the first successor.
       postponeCampaign();
     }
-    if (nowNanos < suspicions.getSkewEndNanos()) {
-      schedulePoll(suspicions.getSkewEndNanos());
-    }
+    schedulePoll(suspicions.getNextCheckNanos());
     return suspicions.isFirstSuccessor();
   }
 

@@ -31,6 +31,9 @@ final class Suspicions {
 
   private long ownStartNanos;
 
+  /** Until then, another voter may act on this node's previous suspicion. */
+  private long ownChangeEndNanos;
+
   Suspicions(RaftHost host, RaftReplica replica, GroupHealth health, ElectionTiming timing) {
     this.host = host;
     this.replica = replica;
@@ -53,7 +56,7 @@ final class Suspicions {
             log.getCommitIndex(),
             log.getLastIndex(),
             log.getLastTerm(),
-            canLead);
+            canLead, health.getImpairment(host.getNodeId()) != null);
     Report sent = reportsByNodeId.get(host.getNodeId());
     if (sent != null
         && sent.suspicion.equals(suspicion)
@@ -62,6 +65,9 @@ final class Suspicions {
     }
     if (sent == null) {
       ownStartNanos = host.getNowNanos();
+    } else if (sent.suspicion.canLead() != canLead
+        || sent.suspicion.isImpaired() != suspicion.isImpaired()) {
+      ownChangeEndNanos = host.getNowNanos() + Math.max(timing.getStaggerNanos(), getRoundTripNanos());
     }
     recordSuspicion(host.getNodeId(), suspicion);
     for (int nodeId : listFollowerIds()) {
@@ -84,18 +90,41 @@ final class Suspicions {
         .anyMatch(nodeId -> nodeId != host.getNodeId() && findSuspicion(nodeId) != null);
   }
 
+  private long getRoundTripNanos() {
+    return listFollowerIds().stream()
+        .filter(nodeId -> findSuspicion(nodeId) != null)
+        .mapToLong(host.getPeerMonitor()::getRoundTripNanos)
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns when {@link #isFirstSuccessor} may next change without a message. */
+  long getNextCheckNanos() {
+    long nowNanos = host.getNowNanos();
+    return Math.min(
+        nowNanos < ownChangeEndNanos ? ownChangeEndNanos : Long.MAX_VALUE,
+        nowNanos < getSkewEndNanos() ? getSkewEndNanos() : Long.MAX_VALUE);
+  }
+
   /** Returns the time from which a voter without a suspicion is no successor. */
-  long getSkewEndNanos() {
+  private long getSkewEndNanos() {
     return ownStartNanos + timing.getSuspicionSkewNanos();
   }
 
   /** Returns whether this node would win, and no better successor might. */
   boolean isFirstSuccessor() {
-    Comparator<Integer> order = health.getSuccessorOrder();
-    return canWin(host.getNodeId(), /* countsUnknownVoters= */ false)
+    Comparator<Integer> order = health.getSuccessorOrder(this::isImpaired);
+    return host.getNowNanos() >= ownChangeEndNanos
+ && canWin(host.getNodeId(), /* countsUnknownVoters= */ false)
         && listFollowerIds().stream()
             .filter(nodeId -> order.compare(nodeId, host.getNodeId()) < 0)
             .noneMatch(nodeId -> canWin(nodeId, /* countsUnknownVoters= */ true));
+  }
+
+  /** When a stall of all disks ends, each node knows of its own recovery first. */
+  private boolean isImpaired(int nodeId) {
+    Suspicion suspicion = findSuspicion(nodeId);
+    return suspicion != null && suspicion.isImpaired();
   }
 
   private boolean canWin(int nodeId, boolean countsUnknownVoters) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,7 +130,11 @@ public final class GroupHealth {
 
   /** Orders node ids from the best successor to the worst, by evidence that all replicas share. */
   public Comparator<Integer> getSuccessorOrder() {
-    return Comparator.comparing((Integer nodeId) -> getImpairment(nodeId) != null)
+    return getSuccessorOrder(nodeId -> getImpairment(nodeId) != null);
+  }
+
+  public Comparator<Integer> getSuccessorOrder(IntPredicate isImpaired) {
+    return Comparator.<Integer, Boolean>comparing(isImpaired::test)
         .thenComparing(this::isCold)
         .thenComparing(this::getRank);
   }

@@ -208,6 +208,20 @@ class RaftElectionTest {
     assertThat(cluster.getReplica(0, SHARD).getTerm()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void deposalAtTheEndOfACommonStallSplitsNoVote(long seed) {
+    startCluster(seed);
+    for (int round = 0; round < 4; round++) {
+      cluster.nodes.forEach(node -> node.stallDisk(Duration.ofSeconds(3)));
+      cluster.runForMillis(3_000);
+
+      // An election is repeated 200 ms after a split vote.
+      assertThat(measureFailoverMillis(node -> node.host.deposeLeaders())).isLessThan(200);
+      cluster.runForMillis(3_000);
+    }
+  }
+
   @Test
   void electsALeaderIfNoPeerSendsSuspicions() {
     startCluster(1);
