@@ -2,6 +2,9 @@ package io.verdict.simulation;
 
 import static java.time.Duration.ofSeconds;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.simulation.StormModel.Sample;
 import io.verdict.simulation.StormModel.Size;
@@ -19,6 +22,7 @@ import java.util.stream.LongStream;
  */
 final class FailoverReport {
   private static final Duration PERIOD = ofSeconds(Integer.getInteger("period", 10));
+  private static final Duration HANDOVER_DURATION = ofSeconds(3);
   private static final Duration FAULT_DURATION = PERIOD.dividedBy(2);
 
   enum Fault {
@@ -30,11 +34,22 @@ final class FailoverReport {
     /** One of the four above, as in {@code workloads/failures}. */
     FAILURES,
     /** As in {@code workloads/elections}. */
-    ELECTIONS
+    ELECTIONS,
+    /** As in {@code workloads/handover}: the deposal follows a stall of all controllers' disks. */
+    HANDOVER
   }
 
-  /** The checkouts that arrived from a second before a fault until a second before the next. */
-  record Period(Fault fault, List<Sample> samples, List<FailoverTimeline> timelines) {}
+  /**
+   * The checkouts that arrived from a second before a fault until a second before the next.
+   *
+   * @param messageCounts by type, the messages of the second after the fault; a batch counts as its
+   *     parts
+   */
+  record Period(
+      Fault fault,
+      List<Sample> samples,
+      List<FailoverTimeline> timelines,
+      Multiset<String> messageCounts) {}
 
   private FailoverReport() {}
 
@@ -44,6 +59,7 @@ final class FailoverReport {
         switch (arguments[1]) {
           case "small" -> Size.SMALL;
           case "medium" -> Size.MEDIUM;
+          case "dense" -> Size.DENSE;
           case "large" -> Size.LARGE;
           default -> throw new IllegalArgumentException("Unknown size: " + arguments[1]);
         };
@@ -59,6 +75,7 @@ final class FailoverReport {
     if (Boolean.getBoolean("verbose")) {
       for (Period period : periods) {
         printPeriods(period.fault().name(), List.of(period));
+        System.out.println(Multisets.copyHighestCountFirst(period.messageCounts()));
         period
             .timelines()
             .forEach(timeline -> timeline.electionMessages.forEach(System.out::println));
@@ -80,23 +97,30 @@ final class FailoverReport {
       List<Sample> samples = new ArrayList<>();
       samples.addAll(
           model.runFor(ofSeconds(1).plusNanos(model.context.random.nextLong(50_000_000))));
-      List<FailoverTimeline> timelines = injectFault(model, kind);
+      if (kind == Fault.HANDOVER) {
+        model.cluster.controllers.forEach(
+            node -> node.getProcess().stallWorkers("wal-writer", HANDOVER_DURATION));
+        samples.addAll(model.runFor(HANDOVER_DURATION));
+      }
+      Multiset<String> messageCounts = HashMultiset.create();
+      List<FailoverTimeline> timelines = injectFault(model, kind, messageCounts);
       samples.addAll(
           model.runFor((kind == Fault.ELECTIONS ? ofSeconds(3) : PERIOD).minusMillis(1_025)));
-      periods.add(new Period(kind, samples, timelines));
+      periods.add(new Period(kind, samples, timelines, messageCounts));
     }
     model.completeCheckouts();
     return periods;
   }
 
-  private static List<FailoverTimeline> injectFault(StormModel model, Fault fault) {
+  private static List<FailoverTimeline> injectFault(
+      StormModel model, Fault fault, Multiset<String> messageCounts) {
     SimulatedCluster cluster = model.cluster;
     List<SimulatedNode> targets =
         switch (fault) {
           case KILL_CONTROLLER, PAUSE_CONTROLLER ->
               List.of(model.context.drawElement(cluster.controllers));
           case KILL_BROKER, PAUSE_BROKER -> List.of(model.context.drawElement(cluster.brokers));
-          case ELECTIONS -> cluster.controllers;
+          case ELECTIONS, HANDOVER -> cluster.controllers;
           case NONE, FAILURES -> List.of();
         };
     List<FailoverTimeline> timelines = new ArrayList<>();
@@ -106,8 +130,12 @@ final class FailoverReport {
         timelines.add(new FailoverTimeline(model, shard, leader));
       }
     }
+    long countEndNanos = model.context.getNowNanos() + ofSeconds(1).toNanos();
     model.network.setInterceptor(
         (source, target, message) -> {
+          if (model.context.getNowNanos() < countEndNanos) {
+            messageCounts.add(message.getClass().getSimpleName());
+          }
           timelines.forEach(timeline -> timeline.recordMessage(source, target, message));
           return 0;
         });

@@ -18,6 +18,8 @@ import io.verdict.testkit.history.Event.Intent;
 import io.verdict.testkit.history.Event.Result;
 import io.verdict.testkit.simulator.SimulatedNetwork.Interceptor;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +59,22 @@ class ShardFailoverTest {
     assertThat((scenario.context.getNowNanos() - startNanos) / 1_000_000)
         .isBetween(8 * HOP_MILLIS, 9 * HOP_MILLIS - 5);
     assertThat(attempt.getProducerResult()).isEqualTo(Result.COMMITTED);
+  }
+
+  @Test
+  void backlogOfAFailoverNeedsNoFurtherRoundTrip() {
+    dropFilter = (target, message) -> isForLeader(target) && message instanceof WriteVote;
+    List<CheckoutAttempt> attempts = new ArrayList<>();
+    for (int index = 0; index < 60; index++) {
+      attempts.add(submitAttempt(createCheckout(), producer));
+      attempts.add(submitAttempt(createCheckout(), otherProducer));
+    }
+    scenario.runFor(ofMillis(7 * HOP_MILLIS));
+    // A successor's window is as small as that of an unused connection.
+    leader.killProcess();
+    scenario.runFor(ofMillis(9 * HOP_MILLIS - 5));
+
+    assertThat(attempts).allMatch(attempt -> attempt.getProducerResult() == Result.COMMITTED);
   }
 
   @Test
@@ -105,6 +123,13 @@ class ShardFailoverTest {
 
   /** Starts an attempt, and lets its votes reach the shard and its decision the followers. */
   private CheckoutAttempt startAttempt(Checkout checkout, SimulatedProducer owner) {
+    CheckoutAttempt attempt = submitAttempt(checkout, owner);
+    scenario.runFor(ofMillis(7 * HOP_MILLIS));
+    assertThat(attempt.isPending()).isTrue();
+    return attempt;
+  }
+
+  private CheckoutAttempt submitAttempt(Checkout checkout, SimulatedProducer owner) {
     Script script =
         new Script(
             Api.COMMIT_RECORDS,
@@ -115,8 +140,6 @@ class ShardFailoverTest {
     CheckoutAttempt attempt =
         new CheckoutAttempt(scenario.context, checkout, owner, script, ended -> {});
     owner.getLoop().execute(attempt::startAttempt);
-    scenario.runFor(ofMillis(7 * HOP_MILLIS));
-    assertThat(attempt.isPending()).isTrue();
     return attempt;
   }
 }

@@ -53,6 +53,10 @@ final class StormModel {
       int brokerCount, int partitionCount, int producerCount, int consumerCount, int checkoutRate) {
     static final Size SMALL = new Size(6, 6, 6, 2, 360);
     static final Size MEDIUM = new Size(15, 30, 28, 4, 1_800);
+
+    /** Also has the benchmark's 667 checkouts per second and broker, which fill its windows. */
+    static final Size DENSE = new Size(6, 66, 60, 2, 4_000);
+
     static final Size LARGE = new Size(60, 100, 90, 8, 6_000);
   }
 

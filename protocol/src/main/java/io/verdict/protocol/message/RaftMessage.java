@@ -262,7 +262,13 @@ public sealed interface RaftMessage extends Message.NodeOnly {
    */
   @Tag(24)
   record Suspicion(
-      int groupId, long term, long commitIndex, long lastIndex, long lastTerm, boolean canLead, boolean isImpaired)
+      int groupId,
+      long term,
+      long commitIndex,
+      long lastIndex,
+      long lastTerm,
+      boolean canLead,
+      boolean isImpaired)
       implements RaftMessage, GroupMessage {}
 
   /** Asks a replica to reject all terms below that of the appointee. */

@@ -31,6 +31,14 @@ public record TransactionTiming(Timing timing) {
     return 2 * timing.getDurableResponseNanos();
   }
 
+  /**
+   * Returns the period whose votes a shard's new leader gets at once. It spans a failover, and the
+   * decided votes that a broker still keeps.
+   */
+  public long getVoteBurstNanos() {
+    return timing.getDurableResponseNanos() + timing.getResponseNanos();
+  }
+
   /** Returns by how much the outcome of a later transaction may overtake that of an earlier one. */
   public long getPushReorderingNanos() {
     return timing.getResponseNanos();

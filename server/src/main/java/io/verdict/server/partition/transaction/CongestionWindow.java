@@ -26,6 +26,9 @@ final class CongestionWindow {
   private long probedCount;
   private long processedCount;
 
+  /** The messages up to this count do not use the window. */
+  private long burstEndCount;
+
   /** The reports on this many messages describe the size before its latest decrease. */
   private long recoveryCount;
 
@@ -38,7 +41,12 @@ final class CongestionWindow {
   }
 
   boolean isFull() {
-    return sentCount - processedCount >= size;
+    return sentCount - Math.max(processedCount, burstEndCount) >= size;
+  }
+
+  /** Lets {@code messageCount} further messages pass before the window fills again. */
+  void admitBurst(int messageCount) {
+    burstEndCount = sentCount + Math.min(messageCount, MAX_SIZE);
   }
 
   /** Counts one message, and returns whether a probe must follow it. */

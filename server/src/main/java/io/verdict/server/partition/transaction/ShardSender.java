@@ -128,9 +128,16 @@ public final class ShardSender implements ClusterView.Listener {
     return window != null && window.isCongested();
   }
 
-  /** Drops the queued votes of {@code shard}, which the caller must send again. */
-  void discardVotes(int shard) {
+  /**
+   * Drops the queued votes of {@code shard}, which the caller must send again. Unless a controller
+   * is congested, {@code burstCount} of them then need no round trip for the window to grow.
+   */
+  void restartVotes(int shard, int burstCount) {
     Route route = new Route(Kind.VOTE, shard);
+    Connection connection = findConnection(route);
+    if (connection != null && windows.values().stream().noneMatch(CongestionWindow::isCongested)) {
+      getWindow(connection).admitBurst(burstCount);
+    }
     Map<Object, Request> queue = queues.remove(route);
     if (queue != null) {
       queue.values().forEach(request -> queueBudget.releaseBytes(request.getSizeBytes()));
@@ -145,13 +152,17 @@ public final class ShardSender implements ClusterView.Listener {
     return cluster.getConnection(nodeId, groupId);
   }
 
-  private boolean trySend(Connection connection, Request request) {
-
+  private CongestionWindow getWindow(Connection connection) {
     CongestionWindow window = windows.get(connection);
     if (window == null) {
       window = new CongestionWindow(context.loop(), new TransactionTiming(cluster.getTiming()));
       windows.put(connection, window);
     }
+    return window;
+  }
+
+  private boolean trySend(Connection connection, Request request) {
+    CongestionWindow window = getWindow(connection);
     if (!connection.isWritable() || window.isFull()) {
       return false;
     }

@@ -187,8 +187,10 @@ public final class TransactionMonitor {
       if (watch.isActive() && getShardGroupId(watch) == shardGroupId) {
         watch.inquiryCount = 0;
         watch.inquiryNanos = nowNanos;
-        // The lost pushes are those that followed the last one to arrive.
-        if (admitInquiry(watch, -getTiming().getInquiryDelayNanos())) {
+        // The lost pushes are those that followed the last one to arrive. A repeated vote has its
+        // outcome pushed again.
+        if (!watch.transaction.hasVoted
+            && admitInquiry(watch, -getTiming().getInquiryDelayNanos())) {
           sendInquiry(watch, nowNanos);
         }
       }

@@ -13,6 +13,8 @@ import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.timing.PromiseLimits;
+import io.verdict.protocol.timing.Timing;
+import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.log.PartitionTransaction;
@@ -21,6 +23,7 @@ import io.verdict.server.runtime.MemoryBudget;
 import io.verdict.server.runtime.MemoryUse;
 import io.verdict.server.runtime.MessageDispatcher;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2LongHashMap;
@@ -154,12 +157,15 @@ public final class VoteSender implements ClusterView.Listener {
   public void onRouteChange(int groupId) {
     if (!GroupIds.isPartition(groupId) && groupId != GroupIds.METADATA) {
       // A commit needs the votes of several brokers, so all must send in the order of casting.
-      sender.discardVotes(GroupIds.getShard(groupId));
-      for (SentVote sent : sentVotes) {
-        if (getShardGroupId(sent.vote) == groupId) {
-          sendVote(sent);
-        }
-      }
+      int shard = GroupIds.getShard(groupId);
+      List<SentVote> votes = sentVotes.stream().filter(sent -> sent.shard == shard).toList();
+      Timing timing = context.cluster().getTiming();
+      long recentTick =
+          tickCount
+              - new TransactionTiming(timing).getVoteBurstNanos() / timing.getRoundTripNanos();
+      sender.restartVotes(
+          shard, (int) votes.stream().filter(sent -> sent.castTick >= recentTick).count());
+      votes.forEach(this::sendVote);
     }
   }
 
@@ -220,10 +226,6 @@ public final class VoteSender implements ClusterView.Listener {
   private @Nullable PartitionTransaction findTransaction(int groupId, WriteVote vote) {
     Partition partition = getPartition.apply(groupId);
     return partition == null ? null : partition.getState().findTransaction(vote.transactionId());
-  }
-
-  private static int getShardGroupId(WriteVote vote) {
-    return GroupIds.getShardGroupId(vote.transactionId().shard());
   }
 
   /** The connection of one voting write. It turns an acknowledgement into a vote. */

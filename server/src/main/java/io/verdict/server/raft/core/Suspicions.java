@@ -56,7 +56,8 @@ final class Suspicions {
             log.getCommitIndex(),
             log.getLastIndex(),
             log.getLastTerm(),
-            canLead, health.getImpairment(host.getNodeId()) != null);
+            canLead,
+            health.getImpairment(host.getNodeId()) != null);
     Report sent = reportsByNodeId.get(host.getNodeId());
     if (sent != null
         && sent.suspicion.equals(suspicion)
@@ -67,7 +68,8 @@ final class Suspicions {
       ownStartNanos = host.getNowNanos();
     } else if (sent.suspicion.canLead() != canLead
         || sent.suspicion.isImpaired() != suspicion.isImpaired()) {
-      ownChangeEndNanos = host.getNowNanos() + Math.max(timing.getStaggerNanos(), getRoundTripNanos());
+      ownChangeEndNanos =
+          host.getNowNanos() + Math.max(timing.getStaggerNanos(), getRoundTripNanos());
     }
     recordSuspicion(host.getNodeId(), suspicion);
     for (int nodeId : listFollowerIds()) {
@@ -115,7 +117,7 @@ final class Suspicions {
   boolean isFirstSuccessor() {
     Comparator<Integer> order = health.getSuccessorOrder(this::isImpaired);
     return host.getNowNanos() >= ownChangeEndNanos
- && canWin(host.getNodeId(), /* countsUnknownVoters= */ false)
+        && canWin(host.getNodeId(), /* countsUnknownVoters= */ false)
         && listFollowerIds().stream()
             .filter(nodeId -> order.compare(nodeId, host.getNodeId()) < 0)
             .noneMatch(nodeId -> canWin(nodeId, /* countsUnknownVoters= */ true));
