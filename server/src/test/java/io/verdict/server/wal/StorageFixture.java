@@ -37,11 +37,11 @@ final class StorageFixture implements GroupLog.Owner {
   LogStore store;
   GroupLog log;
   int snapshotCount;
-  long pacingIntervalNanos;
+  long pacingIntervalNanos; long tickDelayNanos;
 
   private final List<LogEntry> stagedEntries = new ArrayList<>();
   private long appliedIndex;
-  private long syncedNumber;
+  long syncedNumber;
 
   static LogEntry createEntry(long index) {
     byte[] payload = new byte[100];
@@ -62,7 +62,9 @@ final class StorageFixture implements GroupLog.Owner {
             return pacingIntervalNanos;
           }
 
-          @Override
+          @Override public long getTickDelayNanos() { return tickDelayNanos; }
+
+@Override
           public Connection connect(Address address, int groupId, ConnectionHandler handler) {
             throw new UnsupportedOperationException("Storage opens no connection");
           }

@@ -1,4 +1,5 @@
 package io.verdict.server.raft.core;
+import io.verdict.protocol.log.GroupIds;
 
 import static java.util.Objects.requireNonNull;
 
@@ -255,7 +256,7 @@ public final class ReplicaLog implements LogContext {
       return;
     }
     syncRequestedIndex = lastIndex;
-    host.runAfterSync(replica, new SyncCompletion(lastIndex));
+    if (replica.getLeader() != null && GroupIds.isPartition(replica.getGroupId()) && membership.getMajorityCount() < membership.voters().size()) { host.runAfterLazySync(replica, new SyncCompletion(lastIndex)); } else { host.runAfterSync(replica, new SyncCompletion(lastIndex)); }
   }
 
   private void commitMembership(Membership next) {
