@@ -35,6 +35,11 @@ public interface Disk {
 
   long getUsableBytes() throws IOException;
 
+  /** Returns a buffer for repeated use, which this disk writes with the fewest copies. */
+  default ByteBuffer allocateBuffer(int capacity) {
+    return ByteBuffer.allocate(capacity);
+  }
+
   /** An open file. */
   interface File extends AutoCloseable {
     /** Writes all of {@code source}; throws {@link DiskFullException} if space runs out. */

@@ -149,6 +149,12 @@ public final class FileDisk implements Disk, Closeable {
     return root.toFile().getUsableSpace();
   }
 
+  /** The JDK would copy a heap buffer into a direct one, and keep that for each thread. */
+  @Override
+  public ByteBuffer allocateBuffer(int capacity) {
+    return ByteBuffer.allocateDirect(capacity);
+  }
+
   /** Releases the lock. Open files stay open. */
   @Override
   public void close() throws IOException {

@@ -77,6 +77,11 @@ final class FaultyDisk implements Disk {
     return faults.get().diskFull ? 0 : disk.getUsableBytes();
   }
 
+  @Override
+  public ByteBuffer allocateBuffer(int capacity) {
+    return disk.allocateBuffer(capacity);
+  }
+
   void waitForReadStallEnd() {
     while (faults.get().readsStalled) {
       LockSupport.parkNanos(STALL_POLL_NANOS);

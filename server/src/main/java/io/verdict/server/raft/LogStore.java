@@ -38,11 +38,13 @@ public interface LogStore {
    */
   long requestSync();
 
-/**
- * As {@link #requestSync}, for changes that another replica's sync can commit. While writes arrive
- * in ticks, they wait for at most half a tick, to share the sync of this node's followers.
- */
-default long requestLazySync() { return requestSync(); }
+  /**
+   * As {@link #requestSync}, for changes that another replica's sync can commit. While writes
+   * arrive in ticks, they wait for at most half a tick, to share the sync of this node's followers.
+   */
+  default long requestLazySync() {
+    return requestSync();
+  }
 
   /** Sets the listener that is given, in increasing order, the highest completed sync number. */
   void setSyncListener(LongConsumer listener);

@@ -83,7 +83,11 @@ final class Encoding {
 
   private static int computeChecksum(ByteBuffer buffer, int start, int end, long context) {
     CRC32C crc = new CRC32C();
-    crc.update(buffer.array(), buffer.arrayOffset() + start, end - start);
+    if (buffer.hasArray()) {
+      crc.update(buffer.array(), buffer.arrayOffset() + start, end - start);
+    } else {
+      crc.update(buffer.slice(start, end - start));
+    }
     // The odd multiplier spreads small differences between contexts over the upper 32 bits.
     return (int) crc.getValue() ^ (int) ((context * 0x9E3779B97F4A7C15L) >>> 32);
   }

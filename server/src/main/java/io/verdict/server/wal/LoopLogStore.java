@@ -34,13 +34,15 @@ final class LoopLogStore implements LogStore {
   private final SortedMap<Integer, StoredLog> logs = new TreeMap<>();
   private final Queue<PendingSync> pendingSyncs = new ArrayDeque<>();
   private final Runnable iterationEndTask = this::endIteration;
-  private final Runnable syncRequestTask = this::requestSync; private final LongConsumer walListener;
+  private final Runnable syncRequestTask = this::requestSync;
+  private final LongConsumer walListener;
 
   private LongConsumer syncListener = syncNumber -> {};
   private List<WalRecord> batch = new ArrayList<>();
   private long batchBytes;
   private long nextSyncNumber = 1;
-  private boolean syncRequested; private EventLoop.@Nullable Timer lazySyncTimer;
+  private boolean syncRequested;
+  private EventLoop.@Nullable Timer lazySyncTimer;
   private List<String> deletedSegmentPaths = new ArrayList<>();
   private @Nullable CheckpointCapture capture;
 
@@ -121,14 +123,19 @@ final class LoopLogStore implements LogStore {
     return nextSyncNumber;
   }
 
-  @Override public long requestLazySync() {
-if (!syncRequested && lazySyncTimer == null) {
-long delayNanos = loop.getTickDelayNanos() / 2;
-if (delayNanos == 0) { return requestSync(); }
-lazySyncTimer = loop.schedule(delayNanos, syncRequestTask); }
-return nextSyncNumber; }
+  @Override
+  public long requestLazySync() {
+    if (!syncRequested && lazySyncTimer == null) {
+      long delayNanos = loop.getTickDelayNanos() / 2;
+      if (delayNanos == 0) {
+        return requestSync();
+      }
+      lazySyncTimer = loop.schedule(delayNanos, syncRequestTask);
+    }
+    return nextSyncNumber;
+  }
 
-@Override
+  @Override
   public void setSyncListener(LongConsumer listener) {
     syncListener = listener;
   }
@@ -212,7 +219,11 @@ return nextSyncNumber; }
   }
 
   private void endIteration() {
-    syncRequested = false; if (lazySyncTimer != null) { lazySyncTimer.cancel(); lazySyncTimer = null; }
+    syncRequested = false;
+    if (lazySyncTimer != null) {
+      lazySyncTimer.cancel();
+      lazySyncTimer = null;
+    }
     long endPosition =
         walWriter.queueBatch(batch, batchBytes, loop.getLoadIntervalNanos(), walListener);
     pendingSyncs.add(

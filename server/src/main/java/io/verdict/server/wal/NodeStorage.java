@@ -138,6 +138,7 @@ public final class NodeStorage implements AutoCloseable {
         new WalFilePool(disk, spaceWorker, config, tagSeed, start.generation(), tail.generation());
     this.walWriter =
         new WalWriter(
+            disk,
             addWorker("wal-writer"),
             filePool,
             firstLoop,

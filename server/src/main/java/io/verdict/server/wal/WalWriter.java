@@ -3,6 +3,7 @@ package io.verdict.server.wal;
 import io.verdict.protocol.LatencyHistogram;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.trace.Tracer;
+import io.verdict.runtime.Disk;
 import io.verdict.runtime.Disk.DiskFullException;
 import io.verdict.runtime.Worker;
 import java.io.IOException;
@@ -24,7 +25,7 @@ final class WalWriter {
   /** A frame takes no further batch once it has this size. */
   private static final int FRAME_TARGET_BYTES = 4 << 20;
 
-  private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
+  private static final int MAX_RETAINED_BUFFER_BYTES = 2 << 20;
 
   private static final long MAX_FRAME_INTERVAL_NANOS = 2_000_000;
   private static final int LOOP_INTERVALS_PER_FRAME = 4;
@@ -35,6 +36,7 @@ final class WalWriter {
   private record Batch(
       List<WalRecord> records, long endPosition, long loopIntervalNanos, LongConsumer listener) {}
 
+  private final Disk disk;
   private final Worker worker;
   private final WalFilePool filePool;
   private final Clock clock;
@@ -58,8 +60,15 @@ final class WalWriter {
 
   /** Continues at {@code offset} of {@code file}, where everything up to position is synced. */
   WalWriter(
-      Worker worker, WalFilePool filePool, Clock clock, WalFile file, long offset, long position)
+      Disk disk,
+      Worker worker,
+      WalFilePool filePool,
+      Clock clock,
+      WalFile file,
+      long offset,
+      long position)
       throws IOException {
+    this.disk = disk;
     this.worker = worker;
     this.filePool = filePool;
     this.clock = clock;
@@ -233,7 +242,7 @@ final class WalWriter {
 
   private ByteBuffer startFrame(int frameBytes) {
     if (frameBytes > buffer.capacity() && frameBytes <= MAX_RETAINED_BUFFER_BYTES) {
-      buffer = ByteBuffer.allocate(Math.min(2 * frameBytes, MAX_RETAINED_BUFFER_BYTES));
+      buffer = disk.allocateBuffer(Math.min(2 * frameBytes, MAX_RETAINED_BUFFER_BYTES));
     }
     ByteBuffer frame = frameBytes <= buffer.capacity() ? buffer : ByteBuffer.allocate(frameBytes);
     return frame.clear().position(WalFile.FRAME_HEADER_BYTES);

@@ -56,33 +56,39 @@ final class NodeStorageTest {
     assertThat(node.log.getLastIndex()).isEqualTo(2000);
   }
 
-  @Test void lazySyncSharesTheNextSyncOfItsTick() throws IOException {
-node.restart(StorageConfig.DEFAULT); node.commitEntries(5);
-node.tickDelayNanos = Duration.ofMillis(200).toNanos();
-long syncCount = node.storage.getMetrics().walSyncCount();
-node.appendEntries(1);
-long syncNumber = node.store.requestLazySync();
-node.simulator.runFor(Duration.ofMillis(50));
-assertThat(node.syncedNumber).isLessThan(syncNumber);
+  @Test
+  void lazySyncSharesTheNextSyncOfItsTick() throws IOException {
+    node.restart(StorageConfig.DEFAULT);
+    node.commitEntries(5);
+    node.tickDelayNanos = Duration.ofMillis(200).toNanos();
+    long syncCount = node.storage.getMetrics().walSyncCount();
+    node.appendEntries(1);
+    long syncNumber = node.store.requestLazySync();
+    node.simulator.runFor(Duration.ofMillis(50));
+    assertThat(node.syncedNumber).isLessThan(syncNumber);
 
-node.stageEntry();
-assertThat(node.trySync()).isTrue();
-node.simulator.runFor(Duration.ofMillis(100));
-assertThat(node.syncedNumber).isEqualTo(syncNumber);
-assertThat(node.storage.getMetrics().walSyncCount()).isEqualTo(syncCount + 1); }
+    node.stageEntry();
+    assertThat(node.trySync()).isTrue();
+    node.simulator.runFor(Duration.ofMillis(100));
+    assertThat(node.syncedNumber).isEqualTo(syncNumber);
+    assertThat(node.storage.getMetrics().walSyncCount()).isEqualTo(syncCount + 1);
+  }
 
-@Test void lazySyncStartsAfterHalfATickOrAtOnceWithoutTicks() throws IOException {
-node.restart(StorageConfig.DEFAULT);
-for (long delayMillis : new long[] {0, 200}) {
-node.tickDelayNanos = Duration.ofMillis(delayMillis).toNanos();
-node.appendEntries(1);
-long syncNumber = node.store.requestLazySync();
-node.simulator.runFor(Duration.ofMillis(delayMillis / 2 + 40));
-assertThat(node.syncedNumber).isEqualTo(syncNumber); }
-node.restart(StorageConfig.DEFAULT);
-assertThat(node.log.getLastIndex()).isEqualTo(2); }
+  @Test
+  void lazySyncStartsAfterHalfATickOrAtOnceWithoutTicks() throws IOException {
+    node.restart(StorageConfig.DEFAULT);
+    for (long delayMillis : new long[] {0, 200}) {
+      node.tickDelayNanos = Duration.ofMillis(delayMillis).toNanos();
+      node.appendEntries(1);
+      long syncNumber = node.store.requestLazySync();
+      node.simulator.runFor(Duration.ofMillis(delayMillis / 2 + 40));
+      assertThat(node.syncedNumber).isEqualTo(syncNumber);
+    }
+    node.restart(StorageConfig.DEFAULT);
+    assertThat(node.log.getLastIndex()).isEqualTo(2);
+  }
 
-private long countSyncsOfAppendsFor100Millis() {
+  private long countSyncsOfAppendsFor100Millis() {
     long syncCount = node.storage.getMetrics().walSyncCount();
     for (int append = 0; append < 1000; append++) {
       node.appendEntries(1);

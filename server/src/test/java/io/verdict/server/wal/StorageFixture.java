@@ -37,7 +37,8 @@ final class StorageFixture implements GroupLog.Owner {
   LogStore store;
   GroupLog log;
   int snapshotCount;
-  long pacingIntervalNanos; long tickDelayNanos;
+  long pacingIntervalNanos;
+  long tickDelayNanos;
 
   private final List<LogEntry> stagedEntries = new ArrayList<>();
   private long appliedIndex;
@@ -62,9 +63,12 @@ final class StorageFixture implements GroupLog.Owner {
             return pacingIntervalNanos;
           }
 
-          @Override public long getTickDelayNanos() { return tickDelayNanos; }
+          @Override
+          public long getTickDelayNanos() {
+            return tickDelayNanos;
+          }
 
-@Override
+          @Override
           public Connection connect(Address address, int groupId, ConnectionHandler handler) {
             throw new UnsupportedOperationException("Storage opens no connection");
           }

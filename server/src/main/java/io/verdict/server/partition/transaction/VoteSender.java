@@ -18,14 +18,13 @@ import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.log.PartitionTransaction;
+import io.verdict.server.runtime.LoopBudget;
 import io.verdict.server.runtime.LoopContext;
-import io.verdict.server.runtime.MemoryBudget;
 import io.verdict.server.runtime.MemoryUse;
 import io.verdict.server.runtime.MessageDispatcher;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +44,7 @@ public final class VoteSender implements ClusterView.Listener {
     final int shard;
     final @Nullable PartitionTransaction transaction;
     final WriteVote vote;
+    final int sizeBytes;
 
     final long castTick = tickCount;
 
@@ -64,6 +64,7 @@ public final class VoteSender implements ClusterView.Listener {
       this.shard = vote.transactionId().shard();
       this.transaction = transaction;
       this.vote = vote;
+      this.sizeBytes = VOTE_OVERHEAD_BYTES + vote.part().commitRequest().length;
 
       this.isFirst = transaction != null && transaction.isOpen() && !transaction.hasVoted;
     }
@@ -81,7 +82,7 @@ public final class VoteSender implements ClusterView.Listener {
 
     @Override
     public int getSizeBytes() {
-      return VOTE_OVERHEAD_BYTES + vote.part().commitRequest().length;
+      return sizeBytes;
     }
 
     @Override
@@ -103,7 +104,7 @@ public final class VoteSender implements ClusterView.Listener {
   private final LoopContext context;
   private final IntFunction<@Nullable Partition> getPartition;
   private final ShardSender sender;
-  private final MemoryBudget budget;
+  private final LoopBudget budget;
 
   /** Repeated to a shard's new leader. Producers rely on that, and resend only after a timeout. */
   private final ArrayDeque<SentVote> sentVotes = new ArrayDeque<>();
@@ -121,7 +122,7 @@ public final class VoteSender implements ClusterView.Listener {
     this.context = context;
     this.getPartition = getPartition;
     this.sender = sender;
-    this.budget = context.getBudget(MemoryUse.SENT_VOTES);
+    this.budget = new LoopBudget(context.loop(), context.getBudget(MemoryUse.SENT_VOTES));
   }
 
   public void registerHandlers() {
@@ -170,12 +171,13 @@ public final class VoteSender implements ClusterView.Listener {
   }
 
   private void castVote(int groupId, WriteVote vote) {
-    if (budget.isExhausted() && !sentVotes.isEmpty()) {
+    if (budget.getAvailableBytes() <= 0 && !sentVotes.isEmpty()) {
       budget.releaseBytes(sentVotes.removeFirst().getSizeBytes());
     }
     PartitionTransaction transaction = findTransaction(groupId, vote);
     SentVote sent = new SentVote(groupId, transaction, vote);
-    if (budget.tryReserveBytes(sent.getSizeBytes())) {
+    if (budget.getAvailableBytes() > 0) {
+      budget.reserveBytes(sent.sizeBytes);
       sentVotes.add(sent);
     }
     sendVote(sent);
@@ -206,11 +208,14 @@ public final class VoteSender implements ClusterView.Listener {
     }
     expiredTick =
         tickCount - PromiseLimits.COMMIT_NANOS / context.cluster().getTiming().getRoundTripNanos();
-    Predicate<SentVote> isObsolete =
-        sent -> !sent.isNeeded() || sent.decisionTick < progressTickByShard.get(sent.shard);
-    budget.releaseBytes(
-        sentVotes.stream().filter(isObsolete).mapToLong(SentVote::getSizeBytes).sum());
-    sentVotes.removeIf(isObsolete);
+    for (int count = sentVotes.size(); count > 0; count--) {
+      SentVote sent = sentVotes.removeFirst();
+      if (!sent.isNeeded() || sent.decisionTick < progressTickByShard.get(sent.shard)) {
+        budget.releaseBytes(sent.sizeBytes);
+      } else {
+        sentVotes.addLast(sent);
+      }
+    }
     tickCount++;
   }
 

@@ -434,12 +434,17 @@ public final class RaftHost implements ReplicaHost, HealthContext {
   }
 
   /** Runs {@code action} once all changes so far are durable, unless the replica is deleted. */
-  void runAfterSync(@Nullable RaftReplica replica, Runnable action) { addSyncWaiter(store.requestSync(), replica, action); }
+  void runAfterSync(@Nullable RaftReplica replica, Runnable action) {
+    addSyncWaiter(store.requestSync(), replica, action);
+  }
 
-/** As {@link #runAfterSync(RaftReplica, Runnable)}, with {@link LogStore#requestLazySync}. */
-void runAfterLazySync(RaftReplica replica, Runnable action) { addSyncWaiter(store.requestLazySync(), replica, action); }
+  /** As {@link #runAfterSync(RaftReplica, Runnable)}, with {@link LogStore#requestLazySync}. */
+  void runAfterLazySync(RaftReplica replica, Runnable action) {
+    addSyncWaiter(store.requestLazySync(), replica, action);
+  }
 
-private void addSyncWaiter(long syncNumber, @Nullable RaftReplica replica, Runnable action) { syncWaiters.add(new SyncWaiter(syncNumber, replica, action));
+  private void addSyncWaiter(long syncNumber, @Nullable RaftReplica replica, Runnable action) {
+    syncWaiters.add(new SyncWaiter(syncNumber, replica, action));
     if (syncNumber <= completedSyncNumber) {
       getLoop().runBeforeFlush(() -> completeSyncs(completedSyncNumber));
     }

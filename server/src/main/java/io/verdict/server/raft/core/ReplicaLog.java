@@ -1,9 +1,9 @@
 package io.verdict.server.raft.core;
-import io.verdict.protocol.log.GroupIds;
 
 import static java.util.Objects.requireNonNull;
 
 import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.server.raft.GroupLog;
@@ -256,7 +256,13 @@ public final class ReplicaLog implements LogContext {
       return;
     }
     syncRequestedIndex = lastIndex;
-    if (replica.getLeader() != null && GroupIds.isPartition(replica.getGroupId()) && membership.getMajorityCount() < membership.voters().size()) { host.runAfterLazySync(replica, new SyncCompletion(lastIndex)); } else { host.runAfterSync(replica, new SyncCompletion(lastIndex)); }
+    if (replica.getLeader() != null
+        && GroupIds.isPartition(replica.getGroupId())
+        && membership.getMajorityCount() < membership.voters().size()) {
+      host.runAfterLazySync(replica, new SyncCompletion(lastIndex));
+    } else {
+      host.runAfterSync(replica, new SyncCompletion(lastIndex));
+    }
   }
 
   private void commitMembership(Membership next) {
