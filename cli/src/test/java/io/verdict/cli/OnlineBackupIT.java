@@ -239,7 +239,7 @@ class OnlineBackupIT {
 
   @Test
   @EnabledIfEnvironmentVariable(named = MinioServer.DIRECTORY_VARIABLE, matches = ".+")
-  void promotesAStandbyFromS3AfterTheLossOfALoadedCluster() throws Exception {
+  void promotesAStandbyAndRestoresFromS3AfterTheLossOfALoadedCluster() throws Exception {
     try (MinioServer minio = MinioServer.startServer(directory);
         TestCluster cluster = TestCluster.startCluster(1, 3)) {
       checkStore(minio.openStore("contract/"));
@@ -301,17 +301,7 @@ class OnlineBackupIT {
         }
         producer.close(Duration.ZERO);
       }
-      Process promotion =
-          startCommand(location, "promote", STANDBY_OPTION, "--confirm-primary-stopped");
-      Process restore =
-          startCommand(
-              location,
-              "restore",
-              "--time=" + Instant.now(),
-              "--node-id=2",
-              "--data-dir=" + directory.resolve("restored"));
-      checkSuccess(promotion);
-      checkSuccess(restore);
+      checkSuccess(startCommand(location, "promote", STANDBY_OPTION, "--confirm-primary-stopped"));
       startStandby(cluster, followers);
 
       assertThat(cluster.runClientCommand("health", "--wait=60").output())
@@ -327,6 +317,10 @@ class OnlineBackupIT {
                       "--record=orders:new:value")
                   .output())
           .contains("COMMITTED");
+
+      location.add("--time=" + Instant.now());
+      restoreCluster(cluster, location);
+      compareAnswers(cluster, answers, requiredKeys);
     }
   }
 
