@@ -27,3 +27,16 @@ Compact at 40,000/s, with spaced fsyncs. Each cell is one run: the servers' µs 
 | 1 | 233; 95 / 221 * | | |
 
 One loop is saturated at this rate.
+
+With [ticks](write-ticks.md) and cheaper writes, on a machine of the same size. `event.loop.count` applied to the controllers too. Each row is one cluster, and the load's threads differed as shown.
+
+| Loops; load threads | At 40,000/s: µs; p50 | Producers' µs | Peak: rate; µs; p99 | Producers' µs |
+|---|---|---|---|---|
+| 3; 16 | 299–325; 17–22 | 111–149 | 104,000/s; 159; 234 | 63 |
+| 2; 8 | 250–325; 12.5–15.5 | 86–97 | 122,000/s; 132; 250 | 52 |
+| 1; 6 | 199–210; 13–16 | 71–73 | not run | |
+
+A local cluster's brokers now have the same default as any other, half their processors rounded up, which is two in the compact setup. Beside a local cluster, the load has a thread for about every third core instead of every second.
+One loop is the cheapest, but uses 80% of its core at 40,000/s.
+
+A count that follows the load was not built. A partition's loop is fixed by its id, and peers connect to that loop, so most of the cost is in the number of connections, which fewer threads would not reduce.

@@ -9,7 +9,7 @@ its eight hops, and each wait merged only what arrived in that half millisecond.
 
 Writes wait once, where they enter the cluster. A busy partition leader holds native producers' writes until its next **tick** (`TickQueue`).
 Ticks are multiples of 4, 8 or 16 ms on the wall clock, so a checkout's three writes leave their leaders at the same moment. The appends, fsyncs, votes, decisions and
-fetch responses then form batches without further waits. So a loop with ticks iterates up to 16 times per tick, and its fsyncs are not spaced.
+fetch responses then form batches without further waits. So a loop with ticks iterates up to 16 times per tick, at least 0.4 ms apart, and its fsyncs are not spaced.
 
 | Rule in `LoopPacer` | Reason |
 |---|---|
@@ -17,7 +17,7 @@ fetch responses then form batches without further waits. So a loop with ticks it
 | Consecutive writes of one connection count once | A serial producer never waits, however wide its transactions are |
 | Writes above 8 KiB do not count | They fill packets by themselves. With them, the simulated overload with 20 KB records had a commit p99 of 506 ms, above its limit |
 | Contention doubles the tick, until it collects 24 writes | Longer ticks cost latency, so they need scarce processors |
-| The contention factor of the iterations is 4, not 15 | All loops wake at the tick, which inflates the measured contention |
+| The contention factor of the iterations is 4, not 15, for the first millisecond of wake-up delay | All loops wake at the tick, which inflates the measured contention |
 
 Nothing depends on the clocks' agreement. Skewed clocks only make a checkout wait for the latest of three ticks, and the controllers' batches smaller.
 
@@ -44,3 +44,18 @@ CPU is in µs per checkout, without the compilers. Latency is the median of the 
 | | 16 ms | 285 / 362 | 211 | 10 | |
 
 Random delays spread a tick's packets over time, so a short tick then costs CPU. A long one still limits the number of appends.
+
+### On one saturated machine the gain is lost
+
+The full setups at 40,000/s on an idle 32-vCPU machine (AMD EPYC), with the same switch. Each cell is one interval of 3 or 4 s: p50 in ms, the servers' µs, and the machine's TCP segments per checkout.
+
+| Setup | No ticks | Ticks, 16 iterations each | 8 iterations each | 8 ms |
+|---|---|---|---|---|
+| Compact, 3 loops per broker | 17.9, 299, 10.2; 17.3, 322, 10.4 | 22.4, 305, 9.4; 18.6, 325, 9.9 | 19.6, 313, 9.7 | 26.9, 335, 9.0 |
+| Compact, 2 loops | 12.5, 285, 11.6; 15.5, 325, 11.6 | 12.7, 292, 10.5; 13.5, 296, 10.1 | 12.5, 250, 10.0 | 15.6, 248, 9.3 |
+| Compact, 1 loop on every node | 16.1, 203, 8.4 | 14.9, 199, 8.0; 13.1, 210, 8.0 | | |
+| Stand-in | 68.6, 403, 12.0 | 64.0, 404, 11.7 | 81.4, 383, 11.6 | |
+
+**The guess that the gain would grow with the cluster was wrong here.** Contention had already lengthened the iterations, so there was little left to merge: 7.3 of the segments are the producers' writes, their
+answers and their acknowledgements. Ticks pay where the loops would otherwise iterate often, which is on machines of their own.
+The stand-in also fell behind by 7 s at the end of its ramp in that run, while its compilers were busy. So the full contention factor now returns above 1 ms of delay, and the shortest iteration rose from 0.25 to 0.4 ms.

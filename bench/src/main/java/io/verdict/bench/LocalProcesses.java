@@ -37,7 +37,9 @@ final class LocalProcesses implements AutoCloseable {
     int threadCount = options.threadCount();
     if (threadCount == BenchmarkOptions.AUTOMATIC) {
       double rate = workload.rate().getPeakRate() / options.agentCount();
-      double coreLimit = Runtime.getRuntime().availableProcessors() / 2.0;
+      // Each further thread makes all of them cost more, which a local cluster would lack.
+      boolean hasLocalCluster = options.bootstrapServers().matches("(127\\.|localhost:).*");
+      double coreLimit = Runtime.getRuntime().availableProcessors() / (hasLocalCluster ? 3.2 : 2);
       double agentThreadCount = Math.min(coreLimit, rate / CHECKOUTS_PER_THREAD_SECOND);
       threadCount = (int) Math.ceil(agentThreadCount / processCount);
     }
@@ -69,12 +71,13 @@ final class LocalProcesses implements AutoCloseable {
     if (javaOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       // Pauses and page faults of the load process would count as latency of the cluster.
       int threadCount = launch.hello().threadCount();
+      int youngMib = Math.min(192 * threadCount, 2048);
       command.addAll(
           List.of(
               "-XX:+UseParallelGC",
               "-XX:ParallelGCThreads=" + Math.min(threadCount, 8),
-              "-Xmn" + 128 * threadCount + "m",
-              "-Xms" + 384 * threadCount + "m",
+              "-Xmn" + youngMib + "m",
+              "-Xms" + (youngMib + 256 * threadCount) + "m",
               "-XX:+AlwaysPreTouch",
               "-XX:+IgnoreUnrecognizedVMOptions", // Only Linux has the next one.
               "-XX:+UseTransparentHugePages"));

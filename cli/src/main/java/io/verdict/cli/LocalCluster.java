@@ -33,7 +33,6 @@ record LocalCluster(List<LocalNode> nodes) {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int RACK_COUNT = 3;
-  private static final int MAX_BROKER_LOOP_COUNT = 4;
 
   /** What survives one young collection is long-lived, and copying it again lengthens pauses. */
   private static final List<String> DEDICATED_PROCESSOR_OPTIONS =
@@ -253,11 +252,6 @@ record LocalCluster(List<LocalNode> nodes) {
             Setting.BROKER_RACK,
             "rack-" + (isController ? nodeId - 1 : nodeId) % RACK_COUNT)
         .forEach((setting, value) -> settings.put(setting.getKey(), value));
-    if (!isController) {
-      // The broker's other threads run on the processors that the other nodes leave idle.
-      int loopCount = Math.min(layout.getProcessorCount(false), MAX_BROKER_LOOP_COUNT);
-      settings.put(Setting.EVENT_LOOP_COUNT.getKey(), String.valueOf(loopCount));
-    }
     settings.putAll(layout.settings());
     return settings;
   }

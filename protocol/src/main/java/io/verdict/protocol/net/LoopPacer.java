@@ -43,7 +43,9 @@ public final class LoopPacer {
 
   private static final int TICK_PER_DELAY = 120;
   private static final int ITERATIONS_PER_TICK = 16;
-  private static final int TICKED_INTERVAL_PER_DELAY = 4;
+  private static final long MIN_TICKED_INTERVAL_NANOS = 400_000;
+  private static final long MAX_BURST_DELAY_NANOS = 1_000_000;
+  private static final int INTERVAL_PER_BURST_DELAY = 4;
 
   /** A tick shortens only if its causes have fallen by this factor, so that it is stable. */
   private static final double TICK_HYSTERESIS = 1.25;
@@ -128,10 +130,17 @@ public final class LoopPacer {
                 maxIntervalNanos);
     double targetNanos =
         tickNanos > 0
-            ? (double) tickNanos / ITERATIONS_PER_TICK
-                + TICKED_INTERVAL_PER_DELAY * excessDelayNanos
+            ? computeTickedIntervalNanos(excessDelayNanos)
             : loadIntervalNanos + INTERVAL_PER_DELAY * excessDelayNanos;
     intervalNanos = isBusy ? Math.min((long) targetNanos, maxIntervalNanos) : 0;
+  }
+
+  /** All loops wake at a tick, so only a long delay shows that processors are scarce. */
+  private double computeTickedIntervalNanos(double excessDelayNanos) {
+    double burstDelayNanos = Math.min(excessDelayNanos, MAX_BURST_DELAY_NANOS);
+    return Math.max(MIN_TICKED_INTERVAL_NANOS, tickNanos / ITERATIONS_PER_TICK)
+        + INTERVAL_PER_BURST_DELAY * burstDelayNanos
+        + INTERVAL_PER_DELAY * (excessDelayNanos - burstDelayNanos);
   }
 
   private long selectTickNanos(double excessDelayNanos) {

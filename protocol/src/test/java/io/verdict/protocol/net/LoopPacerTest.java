@@ -73,13 +73,14 @@ class LoopPacerTest {
   void replacesThePacingForLoadByTicks() {
     recordArrivals(50, IDLE_DELAY_NANOS);
     assertThat(pacer.getLoadIntervalNanos()).isZero();
-    assertThat(pacer.getWaitNanos(0)).isEqualTo(250_000);
+    assertThat(pacer.getWaitNanos(0)).isEqualTo(400_000);
   }
 
   @Test
   void lengthensOnlyTheTicksWithFewArrivalsUnderContention() {
     recordArrivals(2, CONTENDED_DELAY_NANOS);
     assertThat(pacer.getTickNanos()).isEqualTo(16_000_000);
+    assertThat(pacer.getWaitNanos(0)).isEqualTo(MAX_INTERVAL_NANOS);
     recordArrivals(10, CONTENDED_DELAY_NANOS);
     assertThat(pacer.getTickNanos()).isEqualTo(4_000_000);
   }
