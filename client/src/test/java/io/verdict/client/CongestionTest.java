@@ -164,6 +164,7 @@ class CongestionTest extends SimulatedClientFixture {
 
     assertThat(latenciesMillis).hasSizeGreaterThan(MEASURED_STEP_COUNT / 2 * 95 / 100);
     assertThat(Collections.max(latenciesMillis)).isLessThan(2_000);
+    assertThat(Collections.max(runOpenLoop(2))).isLessThan(700);
   }
 
   @Test
@@ -355,7 +356,6 @@ class CongestionTest extends SimulatedClientFixture {
     runForMillis(100);
     startKeyedCalls(counting, "second", 1);
     runForMillis(100);
-    startKeyedCalls(counting, "waiting", 10);
     serializedCount.set(0);
 
     assertThat(startKeyedCalls(counting, "refused", 100))

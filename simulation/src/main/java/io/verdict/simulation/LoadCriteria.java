@@ -24,7 +24,7 @@ final class LoadCriteria {
 
   private static final Set<Phase.Kind> CALM_KINDS = Set.of(Phase.Kind.STEADY, Phase.Kind.RECOVERY);
   private static final Set<Phase.Kind> TRIGGER_KINDS =
-      Set.of(Phase.Kind.OVERLOAD, Phase.Kind.STALL);
+      Set.of(Phase.Kind.OVERLOAD, Phase.Kind.STALL, Phase.Kind.STORM, Phase.Kind.FAILURES);
 
   private final List<Failure> failures = new ArrayList<>();
   private final int scale;
@@ -72,6 +72,7 @@ final class LoadCriteria {
       case PEAK -> checkPeak(range);
       case STEADY -> checkSteadyLoad(range);
       case OVERLOAD -> checkOverload(range);
+      case STORM, FAILURES -> checkFaults(range);
       case RECOVERY ->
           checkRecovery(range.subList(Math.min(RECOVERY_SECONDS, range.size()), range.size()));
       case RAMP, STALL -> {}
@@ -116,6 +117,14 @@ final class LoadCriteria {
     }
     checkUnknownOutcomes(range);
     checkElections(range);
+  }
+
+  private void checkFaults(List<Interval> range) {
+    long refusedCount = sumValues(range, second -> second.refusedCount);
+    if (refusedCount > 0) {
+      addFailure(Criterion.REFUSAL, "%d calls were refused", refusedCount * scale);
+    }
+    checkUnknownOutcomes(range);
   }
 
   private void checkRecovery(List<Interval> range) {

@@ -45,6 +45,7 @@ final class LoadSimulation {
   private final RunContext context;
   private final SimulatedCluster cluster;
   private final LoadStatistics statistics;
+  private final LoadFaults faults;
   private final List<Failure> failures = new ArrayList<>();
 
   // In simulated checkouts per second.
@@ -57,6 +58,7 @@ final class LoadSimulation {
     context.valueSizes = plan.valueSizes();
     cluster = LoadCluster.createCluster(context, plan);
     statistics = new LoadStatistics(context, cluster, plan.scale());
+    faults = new LoadFaults(context, cluster);
   }
 
   static LoadResult runPlan(LoadPlan plan, long seed) {
@@ -115,7 +117,7 @@ final class LoadSimulation {
         .setInterceptor(
             (sourceHost, targetHost, message) -> {
               monitor.inspectMessage(message);
-              return 0;
+              return faults.drawMessageDelayNanos();
             });
     cluster.startNodes();
     if (plan.options().contains(LoadPlan.Option.COLD_START)) {
@@ -193,12 +195,9 @@ final class LoadSimulation {
                 double progress = (context.getNowNanos() - startNanos) / 1e9 / phase.seconds();
                 return startRate + (rate - startRate) * progress;
               });
-      case STEADY, OVERLOAD, STALL, RECOVERY -> workload.startOpenLoop(() -> rate);
+      case STEADY, OVERLOAD, STALL, STORM, FAILURES, RECOVERY -> workload.startOpenLoop(() -> rate);
     }
-    if (phase.kind() == Phase.Kind.STALL) {
-      cluster.nodes.forEach(
-          node -> node.getProcess().pauseFor(Duration.ofSeconds(phase.seconds())));
-    }
+    faults.startPhase(phase);
   }
 
   private void checkHistory() {

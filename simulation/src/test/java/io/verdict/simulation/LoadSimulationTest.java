@@ -49,6 +49,17 @@ class LoadSimulationTest {
   }
 
   @Test
+  void refusesNothingWhenAStormAndAFailureBeginNearItsCapacity() {
+    checkPlan(
+        LoadScenario.FAILURES
+            .createPlan()
+            .withScale(100)
+            .withPhases(
+                Phase.parsePhases("ramp:1:80000,steady:2:80000,storm:2:80000,failures:2:80000")),
+        Criterion.REFUSAL);
+  }
+
+  @Test
   void keepsItsGoodputUnderOverloadWithLargeRecords() {
     checkPlan(
         shortenPlan(LoadScenario.LARGE_RECORDS, 20, "peak:2,overload:4:5x"), Criterion.GOODPUT);

@@ -8,7 +8,7 @@ package io.verdict.protocol.timing;
 public record CreditTiming(Timing base) {
   /** Returns the credit time of a loop without load, which spans a handover. */
   public long getMaxCreditNanos() {
-    return 6 * getDurableResponseNanos();
+    return Math.min(6 * getDurableResponseNanos(), PromiseLimits.COMMIT_NANOS / 2);
   }
 
   /** Returns the credit time of a saturated loop, which still fills its batches. */
@@ -18,20 +18,35 @@ public record CreditTiming(Timing base) {
 
   /**
    * Returns the least that a producer keeps while its demand has not risen. The load is then the
-   * backlog of a failure, and a lower limit would slow its drain on a slow network.
+   * backlog of a fault, and a lower limit would slow its drain.
    */
   public long getRecoveryCreditNanos() {
-    return 2 * getDurableResponseNanos() + 2 * getResponseNanos();
+    return getMaxCreditNanos() / 2;
   }
 
   /**
-   * Returns the least credit time on a network with round trips of {@code networkDelayNanos}. One
+   * Returns what a network with round trips of {@code networkDelayNanos} adds to a credit time. One
    * below the latency of a commit without a queue would reduce the throughput without end. The
    * minimum credit time covers a delay of 15 ms.
    */
   public long getPathCreditNanos(long networkDelayNanos) {
     long excessNanos = Math.max(0, networkDelayNanos - getMinCreditNanos() / 12);
-    return Math.min(getMinCreditNanos() + 30 * excessNanos, getRecoveryCreditNanos());
+    return Math.min(8 * excessNanos, getRecoveryCreditNanos());
+  }
+
+  /** Returns what a producer's distance from its gateway adds to a credit time. */
+  public long getClientCreditNanos(long gatewayRoundTripNanos) {
+    return Math.max(0, gatewayRoundTripNanos - getMinCreditNanos() / 3);
+  }
+
+  /**
+   * Returns the highest credit time while a producer refuses calls. It bounds the queue of a
+   * bottleneck that no node reports, such as the uplink.
+   */
+  public long getOverloadedCreditNanos(long gatewayRoundTripNanos) {
+    long commitNanos =
+        Math.max(new ClientTiming(base).getMaxUnqueuedCommitNanos(), 2 * getResponseNanos());
+    return Math.min(commitNanos * 21 / 20 + 4 * gatewayRoundTripNanos, getMaxCreditNanos());
   }
 
   /** Returns the longest pause in which a producer repays a debt. */
@@ -58,11 +73,11 @@ public record CreditTiming(Timing base) {
    * Returns how long a call may wait during an overload. Without any wait, the fluctuation of a
    * load below the capacity would cause refusals, and so prolong the overload.
    */
-  public long getOverloadWaitNanos() {
-    return getMinCreditNanos() / 3;
+  public long getOverloadWaitNanos(long creditNanos) {
+    return Math.max(getMinCreditNanos(), creditNanos / 3) / 3;
   }
 
-  /** Returns the time after which a backlog of waiting calls must shrink, and block no others. */
+  /** Returns the time after which a waiting call must block no others. */
   public long getStandingBacklogNanos() {
     return 2 * getDurableResponseNanos();
   }

@@ -24,7 +24,10 @@ class ClientTimingTest {
     assertThat(timing.getGatewayMarginNanos()).isGreaterThan(base.getRoundTripNanos());
     assertThat(timing.getMaxUnqueuedCommitNanos()).isGreaterThan(4 * base.getRoundTripNanos());
     CreditTiming credits = new CreditTiming(base);
-    assertThat(credits.getMinCreditNanos()).isLessThan(credits.getRecoveryCreditNanos());
+    assertThat(credits.getMinCreditNanos()).isLessThan(credits.getOverloadedCreditNanos(0));
+    assertThat(credits.getOverloadedCreditNanos(0))
+        .isStrictlyBetween(timing.getMaxUnqueuedCommitNanos(), credits.getMaxCreditNanos());
+    assertThat(credits.getMaxCreditNanos()).isLessThan(PromiseLimits.COMMIT_NANOS);
     assertThat(credits.getMaxWaitNanos(credits.getMaxCreditNanos()))
         .isLessThan(PromiseLimits.COMMIT_NANOS);
     assertThat(credits.getStandingBacklogNanos()).isGreaterThan(2 * base.getDiskStallNanos());

@@ -9,6 +9,7 @@ import io.verdict.server.raft.LogStore;
 import io.verdict.server.raft.health.PeerMonitor;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MemoryUse;
+import java.util.Arrays;
 
 /**
  * Decides the credit time that one event loop grants, and reports a reduced one to every
@@ -38,18 +39,22 @@ public final class CreditIssuer {
   /** A longer sync per byte of pending writes is the disk's latency, and no queue. */
   private static final long MAX_SYNC_NANOS_PER_BYTE = 20;
 
-  /** Each end waits to read a message, and for about half as long until its flush. */
-  private static final int WAITS_PER_ROUND_TRIP = 3;
+  /** Each end of a round trip waits to read a message, and then until its flush. */
+  private static final int WAITS_PER_ROUND_TRIP = 4;
+
+  /** A round trip with this much waiting has half the weight of one without. */
+  private static final double PRECISE_WAIT_NANOS = (double) MILLISECONDS.toNanos(25);
 
   private final LoopContext context;
   private final ClusterClient cluster;
   private final LogStore logStore;
   private final PeerMonitor peers;
   private final CreditTiming timing;
-  private long creditNanos;
+  private long queueCreditNanos;
   private long reportedCreditNanos;
   private int checksSinceReport;
 
+  private long networkDelayNanos;
   private double syncDelayNanos;
 
   private CreditIssuer(
@@ -59,8 +64,8 @@ public final class CreditIssuer {
     this.logStore = logStore;
     this.peers = peers;
     timing = new CreditTiming(cluster.getTiming());
-    creditNanos = timing.getMaxCreditNanos();
-    reportedCreditNanos = creditNanos;
+    queueCreditNanos = timing.getMaxCreditNanos();
+    reportedCreditNanos = queueCreditNanos;
   }
 
   public static void startIssuer(
@@ -74,10 +79,13 @@ public final class CreditIssuer {
 
   private void updateCredit() {
     sampleSyncDelay();
-    creditNanos = Math.min(computeCreditNanos(), (long) (creditNanos * MAX_GROWTH_PER_CHECK));
-    if (creditNanos < timing.getRecoveryCreditNanos()) {
-      creditNanos = Math.max(creditNanos, timing.getPathCreditNanos(estimateNetworkDelayNanos()));
-    }
+    sampleNetworkDelay();
+    queueCreditNanos =
+        Math.min(computeQueueCreditNanos(), (long) (queueCreditNanos * MAX_GROWTH_PER_CHECK));
+    long creditNanos =
+        Math.min(
+            timing.getMaxCreditNanos(),
+            queueCreditNanos + timing.getPathCreditNanos(networkDelayNanos));
     checksSinceReport++;
     if (creditNanos == timing.getMaxCreditNanos()) {
       reportedCreditNanos = creditNanos;
@@ -90,14 +98,23 @@ public final class CreditIssuer {
     }
   }
 
-  /** Returns the median round trip to the peers, without the waits in both event loops. */
-  private long estimateNetworkDelayNanos() {
-    long[] roundTripsNanos =
-        peers.getPeerIds().stream().mapToLong(peers::getRoundTripNanos).sorted().toArray();
-    return roundTripsNanos.length == 0
-        ? 0
-        : roundTripsNanos[(roundTripsNanos.length - 1) / 2]
-            - WAITS_PER_ROUND_TRIP * context.load().getQueueDelayNanos();
+  /**
+   * Averages the latest round trips without their waits in both event loops. The error of that
+   * subtraction grows with the wait, so the estimate hardly changes during a long queue.
+   */
+  private void sampleNetworkDelay() {
+    long[] roundTripsNanos = new long[peers.getPeerIds().size()];
+    int index = 0;
+    for (int nodeId : peers.getPeerIds()) {
+      roundTripsNanos[index++] = peers.getLatestRoundTripNanos(nodeId);
+    }
+    Arrays.sort(roundTripsNanos);
+    long medianNanos = index == 0 ? 0 : roundTripsNanos[(index - 1) / 2];
+    long waitNanos = WAITS_PER_ROUND_TRIP * context.load().getQueueDelayNanos();
+    double relativeError = waitNanos / PRECISE_WAIT_NANOS;
+    double weight = 0.5 / (1 + relativeError * relativeError);
+    networkDelayNanos += (long) (weight * (medianNanos - waitNanos - networkDelayNanos));
+    networkDelayNanos = Math.max(0, networkDelayNanos);
   }
 
   private void sampleSyncDelay() {
@@ -107,7 +124,7 @@ public final class CreditIssuer {
     syncDelayNanos += (sampleNanos - syncDelayNanos) / SYNC_SAMPLE_COUNT;
   }
 
-  private long computeCreditNanos() {
+  private long computeQueueCreditNanos() {
     if (logStore.isBacklogged()
         || context.getBudget(MemoryUse.WRITES).isHalfUsed()
         || context.getBudget(MemoryUse.COMMITS).isHalfUsed()) {

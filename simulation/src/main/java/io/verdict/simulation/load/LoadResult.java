@@ -28,6 +28,7 @@ public record LoadResult(
     GOODPUT,
     LATENCY,
     FAILED_CHECKOUT,
+    REFUSAL,
     UNKNOWN_OUTCOME,
     ELECTION,
     RECOVERY

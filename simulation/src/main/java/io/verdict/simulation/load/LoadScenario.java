@@ -12,6 +12,7 @@ public enum LoadScenario {
   PEAK,
   OVERLOAD,
   STALL,
+  FAILURES,
   LARGE_RECORDS,
   LARGE_RECORDS_SMALL_HEAP,
   MANY_PRODUCERS,
@@ -41,6 +42,14 @@ public enum LoadScenario {
               CHECKOUT,
               "peak:4,ramp:1:0.8x,steady:3:0.8x,stall:2:0.8x,recovery:15:0.8x",
               HEDGED_CALLS);
+      case FAILURES ->
+          createPlan(
+              Setup.MEDIUM,
+              50,
+              600,
+              2_000,
+              CHECKOUT,
+              "peak:4,ramp:1:0.8x,steady:2:0.8x,storm:4:0.8x,failures:20:0.8x");
       case LARGE_RECORDS ->
           createPlan(Setup.SMALL, 10, 100, 24, LARGE_VALUES, OVERLOAD_PHASES, HEDGED_CALLS);
       case LARGE_RECORDS_SMALL_HEAP ->

@@ -26,13 +26,17 @@ public record Phase(Kind kind, int seconds, double rate, boolean isRelativeToPea
     OVERLOAD,
     /** All nodes are paused, as when their host stalls. Nothing is checked. */
     STALL,
+    /** Every message is delayed and every disk stalls at random. No call is refused or unknown. */
+    STORM,
+    /** As {@link #STORM}, and every 10 s a controller or a broker is paused for 5 s. */
+    FAILURES,
     /** From its fourth second on, it is steady, with at most twice the last steady phase's p99. */
     RECOVERY
   }
 
   private static final Pattern SYNTAX =
       Pattern.compile(
-          "(?:peak:(?<peakSeconds>[1-9]\\d{0,3})|(?<kind>ramp|steady|overload|stall|recovery)"
+          "(?:peak:(?<peakSeconds>[1-9]\\d{0,3})|(?<kind>ramp|steady|overload|stall|storm|failures|recovery)"
               + ":(?<seconds>[1-9]\\d{0,3}):(?<rate>\\d{1,7}(?:\\.\\d+)?)(?<relative>x)?)",
           Pattern.CASE_INSENSITIVE);
 
@@ -56,7 +60,7 @@ public record Phase(Kind kind, int seconds, double rate, boolean isRelativeToPea
     if (!matcher.matches()) {
       throw new IllegalArgumentException(
           ("Invalid phase '%s'; expected peak:SECONDS or KIND:SECONDS:RATE, where KIND is ramp,"
-                  + " steady, overload, stall or recovery, and RATE is like 40000 or 0.5x")
+                  + " steady, overload, stall, storm, failures or recovery, and RATE is like 40000 or 0.5x")
               .formatted(text));
     }
     if (matcher.group("kind") == null) {

@@ -154,9 +154,9 @@ public final class AdmissionQueue {
     long nowNanos = loop.getMonotonicNanos();
     long waitNanos = nowNanos - startNanos;
     if (shortage.isOverloaded() || credits.isTotalOverloaded()) {
-      return waitNanos >= timing.getOverloadWaitNanos();
+      return waitNanos >= timing.getOverloadWaitNanos(shortage.getCreditNanos());
     }
-    if (waitNanos >= timing.getMaxWaitNanos(shortage.getCreditNanos())
+    if (waitNanos >= timing.getMaxWaitNanos(shortage.getGrantNanos())
         || (shortage.isReduced() && credits.hasSteadyDemand() && exceedsThroughput(waitNanos))) {
       return true;
     }
@@ -164,7 +164,7 @@ public final class AdmissionQueue {
       backlogStartNanos = nowNanos;
     }
     Entry newest = entries.getLast();
-    return nowNanos - backlogStartNanos >= timing.getStandingBacklogNanos()
+    return nowNanos - Math.max(backlogStartNanos, startNanos) >= timing.getStandingBacklogNanos()
         && (credits.findShortage(newest.shard(), newest.records()) == null
             || exceedsThroughput(waitNanos));
   }
@@ -173,8 +173,12 @@ public final class AdmissionQueue {
   private boolean exceedsThroughput(long waitNanos) {
     long arrivalSpanNanos = entries.getLast().startNanos() - entries.getFirst().startNanos();
     long arrivedBytes = waitingBytes - entries.getFirst().computeCostBytes();
+    double servedBytes = credits.estimateServedBytes(waitNanos + DEMAND_MARGIN_NANOS);
+    // The standard deviation of Poisson arrivals, which matters to a producer with few calls.
+    double deviationBytes =
+        Math.sqrt(credits.estimateServedBytes(waitNanos) * waitingBytes / entries.size());
     return 2 * arrivalSpanNanos >= waitNanos
-        && arrivedBytes
-            > MAX_DEMAND_FACTOR * credits.estimateServedBytes(waitNanos + DEMAND_MARGIN_NANOS);
+        && arrivedBytes > MAX_DEMAND_FACTOR * servedBytes
+        && arrivedBytes > servedBytes + deviationBytes;
   }
 }

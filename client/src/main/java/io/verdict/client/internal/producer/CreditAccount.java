@@ -28,6 +28,9 @@ final class CreditAccount {
    */
   private static final double HEADROOM_NANOS = (double) MILLISECONDS.toNanos(600);
 
+  /** The same while a surge's effect is unknown, since a reduced grant takes time to arrive. */
+  private static final double SURGE_HEADROOM_NANOS = (double) MILLISECONDS.toNanos(50);
+
   /** The pool share counts as the throughput of this time. */
   private static final double POOL_NANOS = (double) MILLISECONDS.toNanos(1_000);
 
@@ -37,8 +40,32 @@ final class CreditAccount {
     DESTINATION
   }
 
+  /** What all accounts of a producer share. */
+  static final class Conditions {
+    CreditTiming timing;
+    long poolShareBytes;
+
+    /** To the gateway. */
+    long roundTripNanos;
+
+    /** Whether work arrives faster than the cluster has served this producer. */
+    boolean hasExcessDemand;
+
+    /** Whether the account of all work refuses calls. */
+    boolean isOverloaded;
+
+    Conditions(CreditTiming timing, long poolShareBytes) {
+      this.timing = timing;
+      this.poolShareBytes = poolShareBytes;
+    }
+  }
+
   private final Scope scope;
+  private long grantNanos;
+
+  /** The grant, adjusted for the producer's demand and its own round trip. */
   private long creditNanos;
+
   private boolean isReduced;
   private long updateNanos;
 
@@ -58,19 +85,17 @@ final class CreditAccount {
   private double debtBytes;
 
   private double limitBytes;
-  private long overloadEndNanos = Long.MIN_VALUE;
 
-  /** Whether the reduced grant applies in full, since the recovery credit did not suffice. */
-  private boolean hasConfirmedLoad;
+  private long overloadEndNanos = Long.MIN_VALUE;
 
   /** The credit that is left during an overload, and otherwise the maximum. */
   private volatile long availableBytes = Long.MAX_VALUE;
 
   private volatile boolean hasRefused;
 
-  CreditAccount(Scope scope, long creditNanos, long nowNanos) {
+  CreditAccount(Scope scope, long grantNanos, long nowNanos) {
     this.scope = scope;
-    this.creditNanos = creditNanos;
+    this.grantNanos = grantNanos;
     updateNanos = nowNanos;
   }
 
@@ -99,10 +124,6 @@ final class CreditAccount {
     return Math.max(recentThroughput, lastingThroughput);
   }
 
-  double getLastingThroughput() {
-    return lastingThroughput;
-  }
-
   /** Returns a measure of this account's part of the producer's work. */
   double getWeight() {
     return getThroughput() + inFlightBytes / THROUGHPUT_MEMORY_NANOS;
@@ -112,8 +133,12 @@ final class CreditAccount {
     return creditNanos;
   }
 
-  void setCreditNanos(long newCreditNanos) {
-    creditNanos = newCreditNanos;
+  long getGrantNanos() {
+    return grantNanos;
+  }
+
+  void setGrantNanos(long newGrantNanos) {
+    grantNanos = newGrantNanos;
   }
 
   /** Returns whether load has reduced the credit time by more than half. */
@@ -121,42 +146,37 @@ final class CreditAccount {
     return isReduced;
   }
 
-  /**
-   * Must precede {@link #hasCredit} and the methods about overloads.
-   *
-   * @param hasExcessDemand whether the producer wants more than the cluster has served it
-   */
-  void updateLimit(
-      long poolShareBytes, boolean hasExcessDemand, CreditTiming timing, long nowNanos) {
+  /** Must precede {@link #hasCredit} and the methods about overloads. */
+  void updateLimit(Conditions conditions, long nowNanos) {
     advanceTime(nowNanos);
+    CreditTiming timing = conditions.timing;
+    long poolShareBytes = conditions.poolShareBytes;
     long maxCreditNanos = timing.getMaxCreditNanos();
-    long recoveryNanos = timing.getRecoveryCreditNanos();
-    hasConfirmedLoad =
-        creditNanos < recoveryNanos
-            && (hasConfirmedLoad
-                || isOverloaded()
-                || inFlightBytes > getThroughput() * (double) recoveryNanos + poolShareBytes);
-    long effectiveNanos =
-        hasExcessDemand || hasConfirmedLoad ? creditNanos : Math.max(creditNanos, recoveryNanos);
+    creditNanos = grantNanos + timing.getClientCreditNanos(conditions.roundTripNanos);
     if (isOverloaded()) {
-      // A bottleneck that no node reports, such as the uplink, still gets a bounded queue.
-      effectiveNanos = Math.min(effectiveNanos, recoveryNanos);
+      creditNanos =
+          Math.min(creditNanos, timing.getOverloadedCreditNanos(conditions.roundTripNanos));
+    } else if (!conditions.hasExcessDemand && !conditions.isOverloaded) {
+      creditNanos = Math.max(creditNanos, timing.getRecoveryCreditNanos());
     }
-    isReduced = effectiveNanos < maxCreditNanos / 2;
-    double poolThroughput = poolShareBytes / POOL_NANOS;
+    creditNanos = Math.min(creditNanos, maxCreditNanos);
+    isReduced = creditNanos < timing.getRecoveryCreditNanos();
+    double poolNanos = (double) Math.min(grantNanos, creditNanos);
+    double poolBytes = poolShareBytes * poolNanos / POOL_NANOS;
     if (scope == Scope.DESTINATION) {
+      // In a general overload the total account limits the sum, so a destination may fluctuate.
+      long shareNanos = conditions.isOverloaded ? 2 * creditNanos : creditNanos;
       // A loaded destination is one of several that divide the pool share.
-      limitBytes =
-          (getThroughput() + poolThroughput * creditNanos / maxCreditNanos) * effectiveNanos;
+      limitBytes = getThroughput() * shareNanos + poolBytes * creditNanos / maxCreditNanos;
     } else {
-      limitBytes = meanInFlightBytes + getThroughput() * HEADROOM_NANOS + poolShareBytes;
-      if (isReduced) {
-        limitBytes =
-            Math.min(
-                limitBytes,
-                getThroughput() * effectiveNanos
-                    + poolThroughput * Math.min(creditNanos, effectiveNanos));
-      }
+      double headroomNanos =
+          conditions.hasExcessDemand && !conditions.isOverloaded
+              ? SURGE_HEADROOM_NANOS
+              : HEADROOM_NANOS;
+      limitBytes =
+          Math.min(
+              meanInFlightBytes + getThroughput() * headroomNanos + poolShareBytes,
+              Math.max(getThroughput() * creditNanos, getThroughput() * poolNanos + poolBytes));
     }
     // A share among 10,000 producers is so small that the pause would last for minutes.
     boolean hasPaused =
@@ -215,7 +235,7 @@ final class CreditAccount {
       hasRefused = false;
       markOverloaded(timing.getOverloadMemoryNanos());
     }
-    double queueBytes = getThroughput() * (double) timing.getOverloadWaitNanos();
+    double queueBytes = getThroughput() * (double) timing.getOverloadWaitNanos(creditNanos);
     availableBytes =
         isOverloaded()
             ? (long) Math.ceil(limitBytes + queueBytes - inFlightBytes - debtBytes) - waitingBytes

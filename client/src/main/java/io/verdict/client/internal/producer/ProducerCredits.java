@@ -35,16 +35,16 @@ public final class ProducerCredits {
   /** For a gateway of release 0.3.0, which has no pool. */
   private static final long DEFAULT_POOL_SHARE_BYTES = 1 << 20;
 
-  private static final double DEMAND_NANOS = (double) MILLISECONDS.toNanos(500);
-
-  /** With the pool share, it exceeds the fluctuation of Poisson arrivals. */
-  private static final double EXCESS_DEMAND_FACTOR = 1.4;
+  // The demand is unchanged up to this multiple of the throughput, with bursts of this duration.
+  private static final double DEMAND_FACTOR = 1.5;
+  private static final double BURST_NANOS = (double) MILLISECONDS.toNanos(100);
 
   /** What one flush has taken from one account. */
   record Charge(CreditAccount account, long costBytes) {}
 
   private final Clock clock;
   private final GatewayClient view;
+  private final CreditAccount.Conditions conditions;
   private final CreditAccount total;
   private final List<CreditAccount> shards = new ArrayList<>();
   private final Long2ObjectHashMap<CreditAccount> brokersByLoop = new Long2ObjectHashMap<>();
@@ -57,22 +57,27 @@ public final class ProducerCredits {
   private final Map<String, CreditAccount[]> accountsByTopic = new ConcurrentHashMap<>();
 
   private volatile List<CreditAccount> overloadedBrokers = List.of();
-  private CreditTiming timing;
-  private long poolShareBytes = DEFAULT_POOL_SHARE_BYTES;
   private boolean hasReducedCredit;
   private long grantNanos;
 
-  /** The work that has arrived, with a weight that falls in {@link #DEMAND_NANOS}. */
+  /** When the latest answered probe of the gateway was sent. */
+  private long probeNanos = Long.MIN_VALUE;
+
+  /** A leaky bucket of the work that has arrived, as of {@link #demandNanos}. */
   private double demandBytes;
+
+  /** Until when that bucket is above its size. */
+  private long excessEndNanos = Long.MIN_VALUE;
 
   private long demandNanos;
   private long demandStartNanos;
-  private boolean hasExcessDemand;
 
   ProducerCredits(Clock clock, GatewayClient view, int shardCount) {
     this.clock = clock;
     this.view = view;
-    timing = new CreditTiming(view.getTiming().base());
+    conditions =
+        new CreditAccount.Conditions(
+            new CreditTiming(view.getTiming().base()), DEFAULT_POOL_SHARE_BYTES);
     total = createAccount(CreditAccount.Scope.TOTAL);
     for (int shard = 0; shard < shardCount; shard++) {
       shards.add(createAccount(CreditAccount.Scope.DESTINATION));
@@ -119,7 +124,7 @@ public final class ProducerCredits {
 
   /** Returns the work that the cluster has recently served in {@code durationNanos}. */
   double estimateServedBytes(long durationNanos) {
-    return total.getThroughput() * (double) durationNanos + poolShareBytes;
+    return total.getThroughput() * (double) durationNanos + conditions.poolShareBytes;
   }
 
   /** Returns whether {@code account} has stalled, and all other work did so with it. */
@@ -132,7 +137,7 @@ public final class ProducerCredits {
   }
 
   CreditTiming getTiming() {
-    return timing;
+    return conditions.timing;
   }
 
   boolean hasTotalCredit() {
@@ -173,20 +178,26 @@ public final class ProducerCredits {
   /** Counts work that has reached the event loop. */
   void recordDemand(long costBytes) {
     long nowNanos = clock.getMonotonicNanos();
-    demandBytes =
-        demandBytes * DEMAND_NANOS / (DEMAND_NANOS + (double) (nowNanos - demandNanos)) + costBytes;
-    if (nowNanos - demandNanos > timing.getMaxCreditNanos()) {
+    updateAccount(total);
+    double drainRate = DEMAND_FACTOR * total.getThroughput();
+    double sizeBytes = total.getThroughput() * BURST_NANOS + conditions.poolShareBytes + costBytes;
+    demandBytes = Math.max(0, demandBytes - drainRate * (double) (nowNanos - demandNanos));
+    demandBytes = Math.min(demandBytes + costBytes, 2 * sizeBytes);
+    excessEndNanos =
+        nowNanos
+            + (long)
+                Math.min(
+                    Math.max(0, demandBytes - sizeBytes) / drainRate,
+                    (double) conditions.timing.getStandingBacklogNanos());
+    if (nowNanos - demandNanos > conditions.timing.getMaxCreditNanos()) {
       demandStartNanos = nowNanos;
     }
     demandNanos = nowNanos;
-    hasExcessDemand =
-        demandBytes
-            > EXCESS_DEMAND_FACTOR * total.getLastingThroughput() * DEMAND_NANOS + poolShareBytes;
   }
 
   /** Returns whether work has arrived for long enough that the throughput shows a capacity. */
   boolean hasSteadyDemand() {
-    return demandNanos - demandStartNanos >= timing.getStandingBacklogNanos();
+    return demandNanos - demandStartNanos >= conditions.timing.getStandingBacklogNanos();
   }
 
   boolean hasLeaderCredit(int groupId) {
@@ -199,7 +210,7 @@ public final class ProducerCredits {
     if (account != total && !account.isReduced() && !account.isStalled()) {
       markOverloaded(total);
     }
-    account.markOverloaded(timing.getOverloadMemoryNanos());
+    account.markOverloaded(conditions.timing.getOverloadMemoryNanos());
     if (!overloadedAccounts.contains(account)) {
       overloadedAccounts.add(account);
       updateOverloadedBrokers();
@@ -235,7 +246,7 @@ public final class ProducerCredits {
     }
     for (CreditAccount account : overloadedAccounts) {
       updateAccount(account);
-      account.publishCredit(account == total ? waitingBytes : 0, timing);
+      account.publishCredit(account == total ? waitingBytes : 0, conditions.timing);
     }
     if (overloadedAccounts.removeIf(account -> !account.isOverloaded())) {
       updateOverloadedBrokers();
@@ -251,23 +262,29 @@ public final class ProducerCredits {
   }
 
   void applyGrants(GatewayStatus status) {
-    poolShareBytes =
+    conditions.poolShareBytes =
         status.poolShareBytes() > 0 ? status.poolShareBytes() : DEFAULT_POOL_SHARE_BYTES;
     long elapsedNanos = clock.getMonotonicNanos() - grantNanos;
     grantNanos += elapsedNanos;
-    CreditTiming previousTiming = timing;
-    timing = new CreditTiming(view.getTiming().base());
-    if (status.grants().isEmpty() && !hasReducedCredit && timing.equals(previousTiming)) {
+    if (status.requestNanos() > probeNanos) {
+      probeNanos = status.requestNanos();
+      conditions.roundTripNanos = grantNanos - probeNanos;
+    }
+    CreditTiming previousTiming = conditions.timing;
+    conditions.timing = new CreditTiming(view.getTiming().base());
+    if (status.grants().isEmpty()
+        && !hasReducedCredit
+        && conditions.timing.equals(previousTiming)) {
       return;
     }
 
-    long maxNanos = timing.getMaxCreditNanos();
-    brokersByLoop.values().forEach(account -> account.setCreditNanos(maxNanos));
+    long maxNanos = conditions.timing.getMaxCreditNanos();
+    brokersByLoop.values().forEach(account -> account.setGrantNanos(maxNanos));
 
     for (CreditGrant grant : status.grants()) {
       loopCountsByNodeId.put(grant.nodeId(), grant.loopCount());
       getLoopAccount(grant.nodeId(), grant.loopIndex())
-          .setCreditNanos(MILLISECONDS.toNanos(grant.creditMillis()));
+          .setGrantNanos(MILLISECONDS.toNanos(grant.creditMillis()));
     }
     long[] grantedNanos = new long[shards.size()];
     Arrays.fill(grantedNanos, maxNanos);
@@ -277,35 +294,37 @@ public final class ProducerCredits {
       }
     }
     // A shard's new leader inherits the backlog before it has measured any load.
-    double maxGrowth = 1 + Math.min(1, (double) elapsedNanos / timing.getStandingBacklogNanos());
+    double maxGrowth =
+        1 + Math.min(1, (double) elapsedNanos / conditions.timing.getStandingBacklogNanos());
     hasReducedCredit = !status.grants().isEmpty();
     for (int shard = 0; shard < grantedNanos.length; shard++) {
       CreditAccount account = shards.get(shard);
-      account.setCreditNanos(
-          Math.min(grantedNanos[shard], (long) (account.getCreditNanos() * maxGrowth)));
-      hasReducedCredit |= account.getCreditNanos() < maxNanos;
+      account.setGrantNanos(
+          Math.min(grantedNanos[shard], (long) (account.getGrantNanos() * maxGrowth)));
+      hasReducedCredit |= account.getGrantNanos() < maxNanos;
     }
-    total.setCreditNanos(
-        Math.min(findMedianCreditNanos(shards), findMedianCreditNanos(brokersByLoop.values())));
+    total.setGrantNanos(
+        Math.min(findMedianGrantNanos(shards), findMedianGrantNanos(brokersByLoop.values())));
   }
 
   /** Returns the lowest credit time that limits more than half of this producer's throughput. */
-  private long findMedianCreditNanos(Collection<CreditAccount> accounts) {
+  private long findMedianGrantNanos(Collection<CreditAccount> accounts) {
     List<CreditAccount> sorted = new ArrayList<>(accounts);
     sorted.forEach(this::updateAccount);
-    sorted.sort(Comparator.comparingLong(CreditAccount::getCreditNanos));
+    sorted.sort(Comparator.comparingLong(CreditAccount::getGrantNanos));
     double remainder = sorted.stream().mapToDouble(CreditAccount::getWeight).sum() / 2;
     for (CreditAccount account : sorted) {
       remainder -= account.getWeight();
       if (remainder < 0) {
-        return account.getCreditNanos();
+        return account.getGrantNanos();
       }
     }
-    return timing.getMaxCreditNanos();
+    return conditions.timing.getMaxCreditNanos();
   }
 
   private void addCharge(List<Charge> charges, CreditAccount account, long costBytes) {
-    account.addCharge(costBytes, clock.getMonotonicNanos());
+    long nowNanos = clock.getMonotonicNanos();
+    account.addCharge(costBytes, nowNanos);
     charges.add(new Charge(account, costBytes));
   }
 
@@ -315,8 +334,10 @@ public final class ProducerCredits {
   }
 
   private void updateAccount(CreditAccount account) {
-    account.updateLimit(
-        poolShareBytes, hasExcessDemand || total.isOverloaded(), timing, clock.getMonotonicNanos());
+    long nowNanos = clock.getMonotonicNanos();
+    conditions.hasExcessDemand = nowNanos < excessEndNanos;
+    conditions.isOverloaded = total.isOverloaded();
+    account.updateLimit(conditions, nowNanos);
   }
 
   private void updateOverloadedBrokers() {
@@ -347,6 +368,7 @@ public final class ProducerCredits {
   }
 
   private CreditAccount createAccount(CreditAccount.Scope scope) {
-    return new CreditAccount(scope, timing.getMaxCreditNanos(), clock.getMonotonicNanos());
+    return new CreditAccount(
+        scope, conditions.timing.getMaxCreditNanos(), clock.getMonotonicNanos());
   }
 }
