@@ -53,10 +53,10 @@ class ControllerLeadershipTest {
 
     shardLeader.getProcess().pauseFor(Duration.ofSeconds(1));
     scenario.runFor(Duration.ofSeconds(1));
-    assertThat(budget.getPacketIntervalNanos()).isEqualTo(100_000);
+    assertThat(budget.getPacketIntervalNanos()).isEqualTo(2 * 50_150);
 
     scenario.runFor(FAULT_DURATION);
-    assertThat(budget.getPacketIntervalNanos()).isEqualTo(50_000);
+    assertThat(budget.getPacketIntervalNanos()).isEqualTo(50_150);
   }
 
   @Test

@@ -134,7 +134,23 @@ public final class ByteReader {
 
   public long[] readLongs() {
     long[] values = new long[readLength()];
-    for (int index = 0; index < values.length; index++) {
+    byte[] source = array;
+    int offset = position;
+    int index = 0;
+    // These values cannot pass the limit, so their bytes need no check of it.
+    for (int maxOffset = limit - ByteWriter.MAX_VARINT_BYTES;
+        index < values.length && offset <= maxOffset;
+        index++) {
+      long nextByte = source[offset++];
+      long zigzag = nextByte & 0x7F;
+      for (int shift = 7; nextByte < 0; shift += 7) {
+        nextByte = shift < 63 ? source[offset++] : checkRange(source[offset++], 0, 1);
+        zigzag |= (nextByte & 0x7F) << shift;
+      }
+      values[index] = (zigzag >>> 1) ^ -(zigzag & 1);
+    }
+    position = offset;
+    for (; index < values.length; index++) {
       values[index] = readLong();
     }
     return values;

@@ -24,7 +24,7 @@ public final class ByteWriter {
   private static final int INITIAL_CAPACITY = 1024;
   private static final int FIELD_CAPACITY = 32;
   private static final int MAX_RETAINED_CAPACITY = 2 << 20;
-  private static final int MAX_VARINT_BYTES = 10;
+  static final int MAX_VARINT_BYTES = 10;
 
   private byte[] array;
   private int size;

@@ -11,6 +11,7 @@ import io.verdict.protocol.timing.Timing;
 import io.verdict.server.raft.Replica;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,10 @@ public final class LeadershipRegistry {
 
   private final AtomicReferenceArray<@Nullable Confirmation> confirmations =
       new AtomicReferenceArray<>(GroupIds.FIRST_PARTITION);
+
+  /** Exceeds the id of every group that has been confirmed. */
+  private final AtomicInteger groupIdLimit = new AtomicInteger();
+
   private final long confirmationIntervalNanos;
   private volatile Runnable gainListener = () -> {};
 
@@ -71,7 +76,7 @@ public final class LeadershipRegistry {
 
   List<Leadership> getLeaderships(long nowNanos) {
     List<Leadership> leaderships = new ArrayList<>();
-    for (int groupId = 0; groupId < confirmations.length(); groupId++) {
+    for (int groupId = 0; groupId < groupIdLimit.get(); groupId++) {
       Confirmation confirmation = confirmations.get(groupId);
       if (confirmation != null) {
         long ageMillis = Math.max(0, nowNanos - confirmation.timeNanos) / 1_000_000;
@@ -88,6 +93,7 @@ public final class LeadershipRegistry {
 
   private void recordConfirmation(
       EventLoop loop, Replica replica, Confirmation confirmation, long delayNanos) {
+    groupIdLimit.accumulateAndGet(replica.getGroupId() + 1, Math::max);
     confirmations.set(replica.getGroupId(), confirmation);
     loop.schedule(delayNanos, () -> requestConfirmation(loop, replica, confirmation));
   }

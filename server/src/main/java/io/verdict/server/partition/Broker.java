@@ -108,8 +108,9 @@ public final class Broker {
     this.loop = loopContext.loop();
     this.host = host;
     MemoryBudget writeBudget = loopContext.getBudget(MemoryUse.WRITES);
-    ProducerRegistry producers = new ProducerRegistry(loopContext, config);
     shardSender = new ShardSender(loopContext);
+    ProducerRegistry producers =
+        new ProducerRegistry(loopContext, config, shardSender::sendToLeader);
     TransactionMonitor monitor = new TransactionMonitor(loopContext, producers, shardSender);
     DeferralScheduler deferrals = new DeferralScheduler(loopContext, config);
     this.context =

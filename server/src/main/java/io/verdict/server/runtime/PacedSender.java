@@ -19,7 +19,8 @@ import java.util.function.Supplier;
  * @param <B> collects the items that share a message
  */
 public final class PacedSender<B extends MessageBatcher> {
-  private static final long MAX_INTERVAL_NANOS = 20_000_000;
+  /** It binds only beyond 800 event loops of brokers, or 400 if a controller leads two shards. */
+  private static final long MAX_INTERVAL_NANOS = 50_000_000;
 
   /** What waits for one connection: {@code messages}, and then the items in {@code batcher}. */
   private final class Queue {

@@ -26,7 +26,7 @@ import org.HdrHistogram.Histogram;
  * that each commits. scripts/measure-controllers runs it.
  */
 public final class ControllerBenchmark {
-  private static final int SHARD_COUNT = 5;
+  private static final int SHARD_COUNT = Integer.getInteger("shard.count", 5);
   private static final int PRODUCERS_PER_BROKER = 30;
   private static final int MIN_PRODUCER_COUNT = 600;
 

@@ -13,8 +13,8 @@ import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.message.OutcomeRows;
 import io.verdict.protocol.metadata.BrokerMetadata;
-import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.TransactionId;
@@ -30,17 +30,22 @@ public final class BrokerLinks {
   /** A connection that has been silent for longer may have failed without being closed. */
   private static final long MAX_RELAY_SILENCE_NANOS = 100_000_000;
 
+  private static final long NO_TIME = Long.MIN_VALUE;
+
   private final ClusterView cluster;
-  private final Clock clock;
+  private final EventLoop loop;
   private final PacedSender<OutcomeRows> sender;
 
   /** By node id and loop index, the connections on which brokers send votes. */
   private final Int2ObjectHashMap<@Nullable Connection[]> relaysByNodeId =
       new Int2ObjectHashMap<>();
 
+  /** The active time of this iteration, or NO_TIME. A commit would read the clock four times. */
+  private long iterationNanos = NO_TIME;
+
   public BrokerLinks(LoopContext context) {
     cluster = context.cluster();
-    clock = context.loop();
+    loop = context.loop();
     ShardPacketBudget budget = new ShardPacketBudget(cluster);
     sender =
         new PacedSender<>(
@@ -72,6 +77,11 @@ public final class BrokerLinks {
     } else {
       sender.sendMessage(connection, new PushOutcome(groupId, id, isCommitted));
     }
+  }
+
+  /** Sends an answer to a broker's request in the packets of the outcomes. */
+  public void sendMessage(Connection connection, Message message) {
+    sender.sendMessage(connection, message);
   }
 
   /**
@@ -135,7 +145,15 @@ public final class BrokerLinks {
     boolean isUsable =
         relay != null
             && relay.isOpen()
-            && clock.getActiveNanos() - relay.getLastReceiveNanos() < MAX_RELAY_SILENCE_NANOS;
+            && getIterationNanos() - relay.getLastReceiveNanos() < MAX_RELAY_SILENCE_NANOS;
     return isUsable ? relay : null;
+  }
+
+  private long getIterationNanos() {
+    if (iterationNanos == NO_TIME) {
+      iterationNanos = loop.getActiveNanos();
+      loop.runBeforeFlush(() -> iterationNanos = NO_TIME);
+    }
+    return iterationNanos;
   }
 }

@@ -1,6 +1,7 @@
 package io.verdict.server.coordinator.decision;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.state.ShardState;
@@ -71,7 +72,13 @@ public final class DecisionResponder {
 
   void sendDecision(Set<? extends Requester> requesters, TransactionId id, Decision decision) {
     for (Requester requester : requesters) {
-      requester.sendDecision(id, decision, state.getLogTimeMillis());
+      if (requester instanceof Requester.Partition partition) {
+        brokers.sendMessage(
+            partition.connection(),
+            new PushOutcome(partition.groupId(), id, decision.isCommitted()));
+      } else {
+        requester.sendDecision(id, decision, state.getLogTimeMillis());
+      }
     }
   }
 

@@ -5,7 +5,6 @@ import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
 import io.verdict.protocol.message.TraceMessage.Stage;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Clock;
-import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.trace.Tracer;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
@@ -25,6 +24,8 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,9 +48,13 @@ public final class TransactionDecider {
   private final ClusterMetadata metadata;
   private final LoopMetrics metrics;
   private final Map<TransactionId, PendingDecision> pendingDecisions = new HashMap<>();
+  private final IntPredicate deletionFilter = this::isPartitionDeleted;
 
-  /** A transaction whose key is being read or whose record is uncommitted. */
-  private final class PendingDecision {
+  /**
+   * A transaction whose key is being read or whose record is uncommitted. It is its commit's
+   * callbacks too, since a capturing lambda costs more than an object.
+   */
+  private final class PendingDecision implements LongConsumer, IntToLongFunction {
     final TransactionRequest request;
     final long startNanos;
     int[] participantGroupIds;
@@ -60,6 +65,20 @@ public final class TransactionDecider {
       this.startNanos = startNanos;
       this.request = request;
       this.participantGroupIds = request.participantGroupIds();
+    }
+
+    /** Receives the index of the entry with the commit. */
+    @Override
+    public void accept(long index) {
+      completeDecision(this, new Decision.Commit(index));
+    }
+
+    /** Returns the offset of the first voting write to a partition, or UNKNOWN_OFFSET. */
+    @Override
+    public long applyAsLong(int groupId) {
+      return request.requester().connection() instanceof VoteCollector.Tally votes
+          ? votes.findOffset(groupId)
+          : LoggedCommit.UNKNOWN_OFFSET;
     }
 
     void addRequest(TransactionRequest later) {
@@ -233,25 +252,20 @@ public final class TransactionDecider {
 
   private void appendCommit(PendingDecision pending, @Nullable String key) {
     TransactionId id = pending.request.id();
-    Connection connection = pending.request.requester().connection();
     TransactionRegistration registration = state.getRegistry().findRegistration(id);
-    LongConsumer onCommit = index -> completeDecision(pending, new Decision.Commit(index));
     log.appendCommit(
         id,
         key,
         registration != null && pending.participantGroupIds.length == 0
             ? registration.groupIds()
             : pending.participantGroupIds,
-        groupId ->
-            connection instanceof VoteCollector.Tally votes
-                ? votes.findOffset(groupId)
-                : LoggedCommit.UNKNOWN_OFFSET,
-        key == null ? onCommit : keys.useKey(key, id, onCommit));
+        /* getOffset= */ pending,
+        /* onCommit= */ key == null ? pending : keys.useKey(key, id, pending));
   }
 
   /** A Kafka producer names no participants, but they are registered or have inquired. */
   private boolean hasDeletedParticipant(PendingDecision pending) {
-    if (state.getRegistry().hasDeletedPartition(pending.request.id(), this::isPartitionDeleted)) {
+    if (state.getRegistry().hasDeletedPartition(pending.request.id(), deletionFilter)) {
       return true;
     }
     for (int groupId : pending.participantGroupIds) {

@@ -46,17 +46,25 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VoteCollector implements ClusterView.Listener {
   /** Each gateway has its own tally, because the producer may no longer hear an earlier one. */
-  private record TallyKey(TransactionId transactionId, long clientId) {
+  private record TallyKey(long producerId, int epoch, int shard, long sequence, long clientId) {
+    /** Copies the components of {@code id}, which saves each comparison a cache miss. */
+    TallyKey(TransactionId id, long clientId) {
+      this(id.producerId(), id.epoch(), id.shard(), id.sequence(), clientId);
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
       return other instanceof TallyKey key
+          && sequence == key.sequence
+          && producerId == key.producerId
           && clientId == key.clientId
-          && transactionId.equals(key.transactionId);
+          && shard == key.shard
+          && epoch == key.epoch;
     }
 
     @Override
     public int hashCode() {
-      return 31 * transactionId.hashCode() + Long.hashCode(clientId);
+      return Long.hashCode((producerId * 31 + clientId + sequence) * 31 + shard);
     }
   }
 
@@ -127,7 +135,7 @@ public final class VoteCollector implements ClusterView.Listener {
     TallyKey key = new TallyKey(id, returnAddress.clientId());
     Tally tally = tallies.get(key);
     if (tally == null) {
-      tally = new Tally(key, returnAddress, partCount, firstGroupId);
+      tally = new Tally(id, returnAddress, partCount, firstGroupId);
       tallies.put(key, tally);
     } else if (tally.baseOffsets.length == partCount) {
       unreservedBytes -= tally.getSizeBytes();
@@ -193,8 +201,7 @@ public final class VoteCollector implements ClusterView.Listener {
                   .anyMatch(
                       id -> leaderlessGroupIds.contains(id) && !Ints.contains(tally.groupIds, id));
       if (tally.isWithdrawn) {
-        var abort =
-            new AbortTransaction(tally.key.transactionId(), groupIds, AbortReason.WRITE_FAILED);
+        var abort = new AbortTransaction(tally.id, groupIds, AbortReason.WRITE_FAILED);
         context.dispatcher().onMessage(new Withdrawal(tally.returnAddress), abort);
       }
     }
@@ -253,7 +260,7 @@ public final class VoteCollector implements ClusterView.Listener {
 
   /** The votes of one transaction and, once they are complete, the path to its producer. */
   final class Tally implements Connection {
-    private final TallyKey key;
+    private final TransactionId id;
     private final ReturnAddress returnAddress;
 
     /** See {@link RetriableWrite}. */
@@ -274,8 +281,8 @@ public final class VoteCollector implements ClusterView.Listener {
     private boolean isIdle;
     private boolean isWithdrawn;
 
-    private Tally(TallyKey key, ReturnAddress returnAddress, int partCount, int firstGroupId) {
-      this.key = key;
+    private Tally(TransactionId id, ReturnAddress returnAddress, int partCount, int firstGroupId) {
+      this.id = id;
       this.returnAddress = returnAddress;
       this.firstGroupId = firstGroupId;
       groupIds = new int[partCount];
@@ -332,11 +339,7 @@ public final class VoteCollector implements ClusterView.Listener {
     @Override
     public void send(Message message) {
       brokers.sendAnswer(
-          returnAddress,
-          requireNonNull(request).wireVersion(),
-          key.transactionId(),
-          baseOffsets,
-          message);
+          returnAddress, requireNonNull(request).wireVersion(), id, baseOffsets, message);
     }
 
     /** No close event follows, so nothing may keep state for this connection. */

@@ -6,6 +6,7 @@ import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
+import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.transaction.KafkaIdLayout;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ public final class ProducerManager {
   private final EpochPropagator propagator;
   private final EpochEvictor evictor;
   private final EpochAllocator allocator;
+  private final BiConsumer<Connection, Message> pacedSender;
 
   /** The first request of each queue is between its read and its commit; the others wait. */
   private final Map<OpenTarget, ArrayDeque<OpenRequest>> openQueues = new HashMap<>();
@@ -96,7 +99,8 @@ public final class ProducerManager {
       LeaderLog log,
       EpochPropagator propagator,
       EpochEvictor evictor,
-      EpochAllocator allocator) {
+      EpochAllocator allocator,
+      BiConsumer<Connection, Message> pacedSender) {
     this.state = state;
     this.store = store;
     this.log = log;
@@ -104,6 +108,7 @@ public final class ProducerManager {
     this.evictor = evictor;
 
     this.allocator = allocator;
+    this.pacedSender = pacedSender;
   }
 
   public void openProducer(Connection connection, OpenProducer message) {
@@ -317,7 +322,8 @@ public final class ProducerManager {
   /** While a change is in the outbox, the other shards may disagree with this one. */
   private void sendIfPropagated(
       Connection connection, CheckProducer message, ErrorCode status, String principal) {
-    connection.send(
+    pacedSender.accept(
+        connection,
         state.getOutbox().hasChange(message.producerId())
             ? createRefusal(message, ErrorCode.NO_QUORUM)
             : new ProducerStatus(

@@ -44,11 +44,30 @@ public final class KeyManager {
   private final Map<String, RecentKey> recentKeys = new HashMap<>();
 
   /** An appended key. Its record has the log index once it is committed. */
-  private static final class RecentKey {
-    KeyRecord record;
+  private abstract class RecentKey implements LongConsumer, Runnable {
+    private final String key;
+    private final LongConsumer onCommit;
+    private long logIndex;
 
-    RecentKey(KeyRecord record) {
-      this.record = record;
+    RecentKey(String key, LongConsumer onCommit) {
+      this.key = key;
+      this.onCommit = onCommit;
+    }
+
+    abstract KeyRecord createRecord(long index);
+
+    /** Receives the index of the committed entry. */
+    @Override
+    public void accept(long index) {
+      logIndex = index;
+      store.runAfterSubmittedReads(this);
+      onCommit.accept(index);
+    }
+
+    /** Runs once every read of the store finds the key. */
+    @Override
+    public void run() {
+      recentKeys.remove(key, this);
     }
   }
 
@@ -81,7 +100,8 @@ public final class KeyManager {
         storedRecord -> {
           if (log.isActive()) {
             RecentKey recentKey = recentKeys.get(key);
-            callback.accept(recentKey != null ? recentKey.record : storedRecord);
+            callback.accept(
+                recentKey != null ? recentKey.createRecord(recentKey.logIndex) : storedRecord);
           }
         });
   }
@@ -91,7 +111,15 @@ public final class KeyManager {
    * once, with the returned callback in place of {@code onCommit}.
    */
   public LongConsumer useKey(String key, TransactionId id, LongConsumer onCommit) {
-    return addRecentKey(key, index -> new KeyRecord.Committed(id, index, false), onCommit);
+    RecentKey recentKey =
+        new RecentKey(key, onCommit) {
+          @Override
+          KeyRecord createRecord(long index) {
+            return new KeyRecord.Committed(id, index, false);
+          }
+        };
+    recentKeys.put(key, recentKey);
+    return recentKey;
   }
 
   /** Returns why a transaction must neither commit its key nor report {@code record}, or NONE. */
@@ -284,18 +312,15 @@ public final class KeyManager {
       StateRecord record,
       LongFunction<KeyRecord> createKeyRecord,
       LongConsumer onCommit) {
-    log.appendRecord(record, addRecentKey(key, createKeyRecord, onCommit));
-  }
-
-  private LongConsumer addRecentKey(
-      String key, LongFunction<KeyRecord> createKeyRecord, LongConsumer onCommit) {
-    RecentKey recentKey = new RecentKey(createKeyRecord.apply(0));
+    RecentKey recentKey =
+        new RecentKey(key, onCommit) {
+          @Override
+          KeyRecord createRecord(long index) {
+            return createKeyRecord.apply(index);
+          }
+        };
     recentKeys.put(key, recentKey);
-    return index -> {
-      recentKey.record = createKeyRecord.apply(index);
-      store.runAfterSubmittedReads(() -> recentKeys.remove(key, recentKey));
-      onCommit.accept(index);
-    };
+    log.appendRecord(record, recentKey);
   }
 
   private KeyStatus createStatus(long requestId, @Nullable KeyRecord record) {

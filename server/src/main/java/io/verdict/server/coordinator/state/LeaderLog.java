@@ -1,6 +1,7 @@
 package io.verdict.server.coordinator.state;
 
 import static io.verdict.protocol.InvariantViolation.check;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.HashMultiset;
@@ -19,6 +20,7 @@ import io.verdict.server.coordinator.format.StateRecord;
 import io.verdict.server.coordinator.store.RequestBudgets;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.ShardPacketBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +29,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard's log as its leader uses it during one term. The records of one iteration share an entry.
+ * A shard's log as its leader uses it during one term. The records of one round share an entry.
  *
  * <p>Callbacks run in append order, after their entry is applied. When the term ends they are
  * dropped, since their records may or may not commit; requesters resend to the next leader.
@@ -61,6 +63,13 @@ public final class LeaderLog {
   private long lastEntryLogTimeMillis;
   private long nextWallClockLogTimeMillis;
   private boolean flushScheduled;
+
+  /** A round is one flush of entries and of a confirmation, which share their packets. */
+  private final long roundIntervalNanos;
+
+  private long nextRoundNanos;
+  private boolean isRoundTimerRunning;
+  private int pendingConfirmationCount;
 
   /**
    * A replica stores its commit index only with a later entry, and a recovery withholds the
@@ -101,6 +110,10 @@ public final class LeaderLog {
     this.term = replica.getTerm();
     this.startLogTimeMillis = logTimeMillis;
     this.startNanos = loop.getMonotonicNanos();
+    this.roundIntervalNanos =
+        ShardPacketBudget.computeReplicationIntervalNanos(
+            requireNonNull(context.cluster().getDescription()));
+    this.nextRoundNanos = startNanos;
     this.lastEntryLogTimeMillis = logTimeMillis - LOG_TIME_INTERVAL_MILLIS;
   }
 
@@ -248,6 +261,39 @@ public final class LeaderLog {
       batch.callbacks.get(position).accept(index);
     }
     appendedBatches.removeFirst();
+    endRound();
+  }
+
+  private void endRound() {
+    if (isRoundTimerRunning && !hasRoundInFlight()) {
+      scheduleFlush();
+    }
+  }
+
+  private boolean hasRoundInFlight() {
+    return !appendedBatches.isEmpty() || pendingConfirmationCount > 0;
+  }
+
+  /**
+   * Returns false if the round must wait, which it does only while an earlier one is in flight. So
+   * a lone request is never delayed.
+   */
+  private boolean tryStartRound() {
+    long nowNanos = loop.getMonotonicNanos();
+    if (nowNanos >= nextRoundNanos || !hasRoundInFlight()) {
+      nextRoundNanos = nowNanos + roundIntervalNanos;
+      return true;
+    }
+    if (!isRoundTimerRunning) {
+      isRoundTimerRunning = true;
+      loop.schedule(
+          nextRoundNanos - nowNanos,
+          () -> {
+            isRoundTimerRunning = false;
+            scheduleFlush();
+          });
+    }
+    return false;
   }
 
   public void onTick() {
@@ -285,6 +331,9 @@ public final class LeaderLog {
     if (isSealed) {
       return; // No read is confirmed either, since the standby may have committed more.
     }
+    if ((bufferedBatches.isEmpty() && unconfirmedTasks.isEmpty()) || !tryStartRound()) {
+      return;
+    }
 
     while (!bufferedBatches.isEmpty() && !hold.isActive()) {
       appendBatch(bufferedBatches.removeFirst());
@@ -292,11 +341,14 @@ public final class LeaderLog {
     if (!unconfirmedTasks.isEmpty()) {
       List<Runnable> tasks = unconfirmedTasks;
       unconfirmedTasks = new ArrayList<>();
+      pendingConfirmationCount++;
       replica.confirmLeadership(
           confirmed -> {
+            pendingConfirmationCount--;
             if (confirmed && active) {
               budgets.queries().releaseBytes((long) RequestBudgets.QUERY_BYTES * tasks.size());
               tasks.forEach(Runnable::run);
+              endRound();
             } else {
               // Contact with the majority may return within this term; the next tick tries again.
               unconfirmedTasks.addAll(tasks);

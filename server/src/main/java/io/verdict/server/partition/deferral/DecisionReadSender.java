@@ -16,6 +16,7 @@ import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.ShardPacketBudget;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -33,9 +34,6 @@ public final class DecisionReadSender {
 
   /** Packets, not bytes, limit a busy broker, so each request also delays its next ones. */
   private static final long MIN_REQUEST_INTERVAL_NANOS = 500_000;
-
-  /** All brokers together send a controller about 5,000 requests per second at most. */
-  private static final long CONTROLLER_INTERVAL_NANOS = 200_000;
 
   /** This many transactions cost a controller about as much as a request's packets. */
   private static final int TRANSACTIONS_PER_REQUEST_COST = 50;
@@ -114,7 +112,7 @@ public final class DecisionReadSender {
   /** Reads multiply when a controller is slow, and must not slow it further. */
   private long computeIntervalNanos(long requestCount) {
     long sharedIntervalNanos =
-        CONTROLLER_INTERVAL_NANOS
+        ShardPacketBudget.DECISION_READ_INTERVAL_NANOS
             * cluster.getMetadata().getBrokers().size()
             * context.loopCount()
             / requireNonNull(cluster.getDescription()).controllers().size();

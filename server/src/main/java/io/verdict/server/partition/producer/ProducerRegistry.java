@@ -3,11 +3,13 @@ package io.verdict.server.partition.producer;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.cluster.RequestTable;
+import io.verdict.protocol.cluster.RetryScheduler;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.CheckProducer;
 import io.verdict.protocol.message.CoordinatorMessage.OpenEpochs;
 import io.verdict.protocol.message.CoordinatorMessage.PrincipalEpochs;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
+import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.timing.TransactionTiming;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -106,7 +109,9 @@ public final class ProducerRegistry {
     }
   }
 
-  public ProducerRegistry(LoopContext context, BrokerConfig config) {
+  /** {@code sendToLeader} takes a group id, and returns false if it has no connection. */
+  public ProducerRegistry(
+      LoopContext context, BrokerConfig config, BiPredicate<Integer, Message> sendToLeader) {
     this.loop = context.loop();
     this.cluster = context.cluster();
     this.producerBudget =
@@ -114,7 +119,10 @@ public final class ProducerRegistry {
             context.getBudget(MemoryUse.PRODUCER_CHECKS).getLimitBytes() / context.loopCount(),
             context.getBudget(MemoryUse.PRODUCER_CHECKS));
     this.writeBudget = context.getBudget(MemoryUse.WRITES);
-    this.checks = RequestTable.createForLeaders(loop, cluster);
+    this.checks =
+        new RequestTable<>(
+            RetryScheduler.followCluster(loop, cluster, RetryScheduler.Backoff.DEFAULT),
+            (request, cause) -> sendToLeader.test(request.getGroupId(), request.message));
     this.recheckNanos = config.producerRecheckInterval().toNanos();
     context.dispatcher().register(OpenEpochs.class, (leader, list) -> handleList(list));
   }

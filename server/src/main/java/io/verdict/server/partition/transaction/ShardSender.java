@@ -117,6 +117,18 @@ public final class ShardSender implements ClusterView.Listener {
     return false;
   }
 
+  /**
+   * Sends a request that its sender repeats and limits itself, in the packets of the votes. Returns
+   * false if there is no connection.
+   */
+  public boolean sendToLeader(int groupId, Message message) {
+    Connection connection = cluster.getConnection(cluster.getLeaderId(groupId), groupId);
+    if (connection != null) {
+      pacedSender.sendMessage(connection, message);
+    }
+    return connection != null;
+  }
+
   /** Returns whether the shard's leader is behind with the votes of this loop or of others. */
   boolean hasBacklog(int shard) {
     return queues.containsKey(new Route(Kind.VOTE, shard)) || isCongested(shard);

@@ -30,6 +30,9 @@ public final class PositionStore {
   /** Not stored, since an old copy of this store would take a current directory for replaced. */
   private final Set<Integer> witnessedNodeIds = new TreeSet<>();
 
+  /** By node id, when any event loop has last reported this node's own position. */
+  private final Map<Integer, Long> reportTimesNanos = new TreeMap<>();
+
   private volatile Location location;
   private @Nullable Location storedLocation;
   private boolean dirty;
@@ -106,6 +109,16 @@ public final class PositionStore {
     Location previous = location;
     location = previous.admitNode(node, address);
     dirty |= !location.equals(previous);
+  }
+
+  /** Returns false if an event loop has reported to {@code nodeId} within {@code minGapNanos}. */
+  synchronized boolean tryStartReport(int nodeId, long nowNanos, long minGapNanos) {
+    Long previousNanos = reportTimesNanos.get(nodeId);
+    boolean isDue = previousNanos == null || nowNanos - previousNanos >= minGapNanos;
+    if (isDue) {
+      reportTimesNanos.put(nodeId, nowNanos);
+    }
+    return isDue;
   }
 
   /** Stops querying {@code nodeId} at start. Its evidence is kept, in case its disk returns. */

@@ -17,6 +17,7 @@ import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterDescription.Controller;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.runtime.Worker;
@@ -26,11 +27,13 @@ import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MessageDispatcher;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
 
 /**
  * One event loop's part in detecting disks that were restored from an old copy. It exchanges WAL
@@ -39,10 +42,18 @@ import java.util.concurrent.TimeUnit;
  */
 public final class RollbackDetector implements PositionRecorder {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** It is below the interval, so that a late timer does not cost its loop the next report. */
+  private static final long MIN_REPORT_GAP_NANOS = INTERVAL_NANOS * 9 / 10;
+
+  private static final long NOT_REPORTED = -1;
+  private static final BinaryOperator<Connection> LAST_USED =
+      BinaryOperator.maxBy(Comparator.comparingLong(Connection::getLastReceiveNanos));
   private static final int MAX_HELD_MESSAGE_COUNT = 100_000;
 
   private static final ThrottledLog REFUSALS = new ThrottledLog(RollbackDetector.class);
 
+  private final Clock clock;
   private final DataDirectory directory;
   private final MessageDispatcher dispatcher;
   private final PositionStore store;
@@ -67,6 +78,7 @@ public final class RollbackDetector implements PositionRecorder {
       PositionStore store,
       Worker worker,
       Address address) {
+    clock = context.loop();
     this.directory = directory;
     this.store = store;
     this.worker = worker;
@@ -185,7 +197,7 @@ public final class RollbackDetector implements PositionRecorder {
   private void addConnection(Connection connection) {
     NodeIdentity node = connection.getPeer().node();
     if (node != null) {
-      reportedPositions.put(connection, -1L);
+      reportedPositions.put(connection, NOT_REPORTED);
       sendRestoreNotice(connection, directory, store);
       // The challenge precedes any request or response that a rolled-back peer could act on.
       Evidence evidence = store.getEvidence(node);
@@ -253,13 +265,34 @@ public final class RollbackDetector implements PositionRecorder {
         });
   }
 
+  /**
+   * Every connection gets one report. After that a node gets one per interval, on the connection
+   * that it has used last, however many event loops it and this node have.
+   */
   private void reportPosition() {
-    long position = directory.getStorage().getSyncedWalPosition();
+    PositionReport report =
+        new PositionReport(address, directory.getStorage().getSyncedWalPosition());
+    Map<NodeIdentity, Connection> connectionsByNode = new LinkedHashMap<>();
     for (Map.Entry<Connection, Long> entry : reportedPositions.entrySet()) {
-      if (entry.setValue(position) != position) {
-        entry.getKey().send(new PositionReport(address, position));
+      Connection connection = entry.getKey();
+      if (entry.getValue() == NOT_REPORTED) {
+        sendReport(connection, report);
+      } else if (entry.getValue() != report.position()) {
+        connectionsByNode.merge(getNode(connection), connection, LAST_USED);
       }
     }
+    long nowNanos = clock.getMonotonicNanos();
+    connectionsByNode.forEach(
+        (node, connection) -> {
+          if (store.tryStartReport(node.nodeId(), nowNanos, MIN_REPORT_GAP_NANOS)) {
+            sendReport(connection, report);
+          }
+        });
+  }
+
+  private void sendReport(Connection connection, PositionReport report) {
+    reportedPositions.replace(connection, report.position());
+    connection.send(report);
   }
 
   /** Acts only on an observed removal, because stale metadata also lacks new brokers. */
