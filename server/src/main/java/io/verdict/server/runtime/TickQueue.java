@@ -1,6 +1,7 @@
 package io.verdict.server.runtime;
 
 import io.verdict.protocol.message.BrokerMessage.Write;
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Connection;
@@ -41,8 +42,8 @@ final class TickQueue {
 
   /** Returns false unless {@code message} is a write, which the handler gets now or at the tick. */
   boolean offerMessage(Connection connection, Message message) {
-    Message content = message instanceof VotingWrite voting ? voting.write() : message;
-    if (isReleasing || !(content instanceof Write write)) {
+    Write write = isReleasing ? null : findWrite(message);
+    if (write == null) {
       return false;
     }
     // One producer may be waiting for each answer, and then a tick would merge nothing.
@@ -61,6 +62,15 @@ final class TickQueue {
       releaseWrites();
     }
     return true;
+  }
+
+  private static @Nullable Write findWrite(Message message) {
+    if (message instanceof RetriableWrite retriable) {
+      return retriable.voting().write();
+    } else if (message instanceof VotingWrite voting) {
+      return voting.write();
+    }
+    return message instanceof Write write ? write : null;
   }
 
   private void releaseWrites() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.verdict.protocol.message.BrokerMessage.ProducerPing;
 import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.Message;
@@ -55,6 +56,11 @@ class TickQueueTest {
         Write.class, (source, write) -> handledSequences.add(write.writeSequence()));
     dispatcher.register(
         VotingWrite.class, (source, voting) -> dispatcher.onMessage(source, voting.write()));
+    dispatcher.register(
+        RetriableWrite.class,
+        (source, retriable) ->
+            dispatcher.onMessage(
+                new RecordingConnection(null, "User:wrapper"), retriable.voting().write()));
     dispatcher.register(ProducerPing.class, (source, ping) -> handledSequences.add(-1L));
   }
 
@@ -88,7 +94,11 @@ class TickQueueTest {
   @Test
   void countsConsecutiveWritesOfOneProducerAsOneArrival() {
     tickDelayNanos = 0;
-    dispatchMessages(producer, createVotingWrite(1), createVotingWrite(2), createWrite(3, 10));
+    dispatchMessages(
+        producer,
+        createVotingWrite(1),
+        new RetriableWrite(createVotingWrite(2), 1),
+        createWrite(3, 10));
     assertThat(arrivalCount).isEqualTo(1);
 
     dispatchMessages(new RecordingConnection(null, "User:producer"), createWrite(1, 10));
