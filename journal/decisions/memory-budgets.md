@@ -76,10 +76,32 @@ Each row is one run per version, on a busy machine.
 The other budgets were reached only in the simulator or in tests, and `REMOTE_CLIENTS`, `FORWARDED_MESSAGES`, `SHARD_MESSAGES` and the shared pool by no test on purpose.
 Every seed ends with a check that idle nodes have released their request budgets.
 
+## One total
+
+The limits of a node with both roles added up to over twice its heap. `HeapSaturationIT` fills the offsets, the sequences, the HTTP bodies and the writes of such a node with 128 MiB.
+Every budget now descends from a total of 5/8 of the heap, so each keeps its limit while the others are idle.
+
+| One run each | Live after the offsets | After the sequences | Large commits and batches |
+|---|---|---|---|
+| Without the total | 80 MB | 104 MB | `OutOfMemoryError` |
+| With it, and 1,100 more open producers | 81 MB | 94 MB | 95 MB live; most are refused, and a small commit succeeds |
+
+The idle node has 24 MB live, and its cache takes 13 MB more.
+
+| Part | Reason |
+|---|---|
+| Only replicated state may take the last tenth | Otherwise a burst of requests would refuse new producers and offsets |
+| Each budget has a guaranteed part | State does not drain, and data of 0.3.0 can exceed the total. Deleting it needs requests |
+| The guarantees are 1/64 or 1/16 of a limit | With 1/32 and 1/8, some orders of filling admitted over 80% of the heap (`NodeMemoryTest`) |
+| A controller's filters, registrations and store writes count at their limits | No client's request can be refused for a filter's growth |
+| The cache stays outside | It is a constant tenth, and the 3/8 that the total leaves cover it |
+
+Smaller fixed fractions were rejected: for a sum below the heap, each would have to shrink to a third.
+
 ## Still outside a budget
 
-- Consumer offsets (1/3 of the heap), HTTP bodies and native connections have budgets of their own, outside the pool. With the pool, the sequences and the cache they add up to more than the heap.
-  So do the limits of a node with both roles. No run saturated several of them at once.
+- A follower cannot refuse state. On a broker its three limits add up to 71% of the heap, and its requests then get only their guarantees. With both roles it is safe only if its leaders have both roles too.
+- The buffers of native connections are direct memory, which has its own limit.
 - The key store's write buffer takes 11 MB per shard, and 22 MB on a stalled disk, whatever the heap. Pending opens (20,000 per shard) and descriptions (1,000) keep their counts.
 - A fetch session's partition list, a Kafka connection's batch pipelines, and a relay's return paths are bounded per connection, and not per node.
 - A Kafka request counts as its frame, although its decoded form can be several times larger.

@@ -61,6 +61,8 @@ public final class ClusterSimulation {
   private static final EnumSet<MemoryUse> LASTING_MEMORY_USES =
       EnumSet.of(
           MemoryUse.SEQUENCES,
+          MemoryUse.CONSUMER_OFFSETS,
+          MemoryUse.OPEN_PRODUCERS,
           MemoryUse.OPEN_TRANSACTIONS,
           MemoryUse.PRODUCER_CHECKS,
           MemoryUse.REMOTE_CLIENTS,

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds what a node's clients occupy together. Other nodes are exempt, and their unsent bytes have
@@ -30,6 +31,9 @@ public final class ClientLimits {
 
   /** An unfinished handshake holds at most half of this in direct memory, and less on the heap. */
   private static final int HEAP_BYTES_PER_HANDSHAKE = 128 << 10;
+
+  /** The heap of an idle TLS connection. */
+  private static final int CONNECTION_BYTES = 13 << 10;
 
   private static final ThrottledLog EVICTIONS = new ThrottledLog(ClientLimits.class);
 
@@ -50,6 +54,14 @@ public final class ClientLimits {
   private final AtomicLong smallBufferBytes = new AtomicLong();
   private final AtomicLong unsentNodeBytes = new AtomicLong();
   private volatile SocketLimits socketLimits;
+  private volatile @Nullable HeapAccount heapAccount;
+
+  /** The node's budget for the heap of connections. It is thread-safe. */
+  public interface HeapAccount {
+    boolean tryReserveBytes(long byteCount);
+
+    void releaseBytes(long byteCount);
+  }
 
   /**
    * Creates the limits of one node.
@@ -126,6 +138,20 @@ public final class ClientLimits {
     }
   }
 
+  /** Makes later native and Kafka clients count against {@code account}. */
+  public void setHeapAccount(HeapAccount account) {
+    heapAccount = account;
+  }
+
+  /** Returns why {@link #admitClient} has refused a client. */
+  synchronized String describeRefusal() {
+    return heapAccount != null
+            && clients.size() + countBorrowedSlots() < socketLimits.maxClientCount()
+        ? "The node has %d client connections, the most that its free heap allows"
+            .formatted(clients.size())
+        : socketLimits.describeClientLimit();
+  }
+
   /** Returns the limit on native and Kafka clients. */
   public int getMaxClientCount() {
     return socketLimits.maxClientCount();
@@ -143,7 +169,8 @@ public final class ClientLimits {
   boolean admitClient(Channel channel) {
     Channel displaced;
     synchronized (this) {
-      if (clients.size() + countBorrowedSlots() >= socketLimits.maxClientCount()) {
+      if (clients.size() + countBorrowedSlots() >= socketLimits.maxClientCount()
+          || !reserveHeap(channel)) {
         return false;
       }
       countClient(channel, clients, Integer.MAX_VALUE);
@@ -154,6 +181,18 @@ public final class ClientLimits {
       displaced.close();
     }
     return true;
+  }
+
+  private boolean reserveHeap(Channel channel) {
+    HeapAccount account = heapAccount;
+    if (account == null) {
+      return true;
+    }
+    boolean isAdmitted = account.tryReserveBytes(CONNECTION_BYTES);
+    if (isAdmitted) {
+      channel.closeFuture().addListener(closed -> account.releaseBytes(CONNECTION_BYTES));
+    }
+    return isAdmitted;
   }
 
   SocketLimits getSocketLimits() {

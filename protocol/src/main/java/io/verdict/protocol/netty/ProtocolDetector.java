@@ -192,7 +192,7 @@ final class ProtocolDetector extends ByteToMessageDecoder {
   }
 
   private String describeClientLimit() {
-    return loop.network.getClientLimits().getSocketLimits().describeClientLimit();
+    return loop.network.getClientLimits().describeRefusal();
   }
 
   private void moveChannel(Channel channel, Handshake.Hello hello, Peer peer) {

@@ -47,6 +47,7 @@ final class Shard implements StateMachine {
   private final CoordinatorConfig config;
   private final Consumer<Replica> leadershipListener;
   private final LossDeclarer lossDeclarer;
+  private final EpochAccount epochAccount;
   private ShardState state;
   private @Nullable ShardLeader leader;
 
@@ -82,6 +83,7 @@ final class Shard implements StateMachine {
     orphanedTransactions = new OrphanedTransactions(context, replica.getGroupId());
     this.replica = replica;
     this.store = store;
+    this.epochAccount = new EpochAccount(store.memory.openProducers());
     this.brokers = brokers;
     this.config = config;
     this.state =
@@ -210,6 +212,7 @@ final class Shard implements StateMachine {
       onLeadershipGained();
     }
     deferralMarker.onTick();
+    epochAccount.updateSize(state);
     store.setLogBaseIndex(replica.getLogReader().getBaseIndex());
     if (leader != null) {
       // Few commits need a read, and those should not be the first to find a stall.

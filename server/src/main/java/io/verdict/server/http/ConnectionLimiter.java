@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.verdict.protocol.netty.ClientLimits;
+import io.verdict.server.runtime.MemoryBudget;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -23,13 +24,19 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   /** The uncounted sockets that may wait for the close of an idle connection. */
   private static final int MAX_EVICTIONS = 8;
 
+  /** The heap of a TLS engine, the headers and a small body before it is parsed. */
+  private static final int CONNECTION_BYTES = 25 << 10;
+
   private final ClientLimits clientLimits;
+  private final MemoryBudget budget;
   private int evictionCount;
   private final Semaphore permits = new Semaphore(getMaxConnections());
 
   private final IdleConnections idleConnections;
 
-  ConnectionLimiter(ClientLimits clientLimits, IdleConnections idleConnections) {
+  ConnectionLimiter(
+      ClientLimits clientLimits, MemoryBudget budget, IdleConnections idleConnections) {
+    this.budget = budget;
     this.idleConnections = idleConnections;
     this.clientLimits = clientLimits;
   }
@@ -74,11 +81,18 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     if (!permits.tryAcquire()) {
       return false;
     }
-    if (!clientLimits.admitHttpSocket(channel)) {
+    if (budget.isExhausted() || !clientLimits.admitHttpSocket(channel)) {
       permits.release();
       return false;
     }
-    channel.closeFuture().addListener(closed -> permits.release());
+    budget.reserveBytes(CONNECTION_BYTES);
+    channel
+        .closeFuture()
+        .addListener(
+            closed -> {
+              budget.releaseBytes(CONNECTION_BYTES);
+              permits.release();
+            });
     channel
         .config()
         .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(1));

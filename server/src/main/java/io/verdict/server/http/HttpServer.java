@@ -24,6 +24,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.netty.ClientLimits;
+import io.verdict.server.runtime.MemoryUse;
+import io.verdict.server.runtime.NodeMemory;
 import io.verdict.server.security.NodeAuthenticator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -60,11 +62,13 @@ public final class HttpServer extends ChannelInitializer<Channel> {
 
   private final Semaphore queryPermits = new Semaphore(MAX_PENDING_QUERIES);
   private final IdleConnections idleConnections = new IdleConnections();
-  private final BodyBudget bodyBudget = new BodyBudget(Runtime.getRuntime().maxMemory());
+  private final BodyBudget bodyBudget;
 
   HttpServer(
       Function<Request, CompletableFuture<Response>> router,
-      @Nullable NodeAuthenticator authenticator) {
+      @Nullable NodeAuthenticator authenticator,
+      NodeMemory memory) {
+    bodyBudget = new BodyBudget(memory);
     this.router = router;
     this.authenticator = authenticator;
   }
@@ -82,11 +86,12 @@ public final class HttpServer extends ChannelInitializer<Channel> {
       @Nullable NodeAuthenticator authenticator,
       List<String> hostNames,
       Map<String, Object> clientProperties,
-      ClientLimits clientLimits)
+      ClientLimits clientLimits,
+      NodeMemory memory)
       throws IOException {
     Router router =
         new Router(node, new AccessControl(node, authenticator, hostNames), clientProperties);
-    HttpServer server = new HttpServer(router::routeRequest, authenticator);
+    HttpServer server = new HttpServer(router::routeRequest, authenticator, memory);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(
@@ -95,7 +100,11 @@ public final class HttpServer extends ChannelInitializer<Channel> {
                     new DefaultThreadFactory("http", true),
                     NioIoHandler.newFactory()))
             .channel(NioServerSocketChannel.class)
-            .handler(new ConnectionLimiter(clientLimits, server.idleConnections))
+            .handler(
+                new ConnectionLimiter(
+                    clientLimits,
+                    memory.getBudget(MemoryUse.HTTP_CONNECTIONS),
+                    server.idleConnections))
             .childHandler(server)
             .bind(listener.host(), listener.port())
             .awaitUninterruptibly();
@@ -133,7 +142,8 @@ public final class HttpServer extends ChannelInitializer<Channel> {
     Function<HttpError, Response> describeError =
         isCommit ? error -> CommitResponses.describeError(error, null) : HttpError::toResponse;
     Semaphore requestPermits = isCommit ? commitPermits : queryPermits;
-    if (!requestPermits.tryAcquire()) {
+    if ((isCommit && !request.memory().admitCommit(request.body().remaining()))
+        || !requestPermits.tryAcquire()) {
       return CompletableFuture.completedFuture(
           describeError.apply(
               HttpError.fromErrorCode(ErrorCode.OVERLOADED, "Too many requests are pending")));

@@ -81,6 +81,12 @@ public final class HttpSettings {
             node::getStorage,
             tls);
     HttpServer.startServer(
-        listener, observed, authenticator, hostNames, clientProperties, clientLimits);
+        listener,
+        observed,
+        authenticator,
+        hostNames,
+        clientProperties,
+        clientLimits,
+        node.getKafkaNode().getResources().memory);
   }
 }

@@ -7,7 +7,11 @@ public enum MemoryUse {
   /** The transactions without a marker and the aborted batches of all replicas. */
   OPEN_TRANSACTIONS(8, Pool.SHARED),
   /** The sequence state of all replicas. */
-  SEQUENCES(4, Pool.RESERVED),
+  SEQUENCES(4, Pool.STATE),
+  /** The groups and offsets of all replicas of the offsets topic. */
+  CONSUMER_OFFSETS(3, Pool.STATE),
+  /** The open epochs of all shards, with their recent outcomes. */
+  OPEN_PRODUCERS(3, Pool.STATE),
   /** The shards' answers about producer epochs. */
   PRODUCER_CHECKS(16, Pool.SHARED),
   /** The return paths to the producers of other gateways. */
@@ -31,13 +35,32 @@ public enum MemoryUse {
   /** The other requests that wait for a shard's log or store. */
   QUERIES(16, Pool.RESERVED),
   /** The partitions that wait for a shard's decision. */
-  INQUIRERS(32, Pool.SHARED);
+  INQUIRERS(32, Pool.SHARED),
+  /** The connections of native and Kafka clients. */
+  CONNECTIONS(3, Pool.RESERVED),
+  /** The HTTP connections, with their headers. */
+  HTTP_CONNECTIONS(8, Pool.RESERVED),
+  /** The pending HTTP commits, with the first 8 KiB of their bodies. */
+  HTTP_COMMITS(3, Pool.SEPARATE),
+  /** The remainder of the HTTP commits' bodies. */
+  HTTP_BODIES(4, Pool.SEPARATE);
 
-  /** Whether other uses can take a budget's bytes. */
+  /** How a use competes with the others within the node's total; see {@link NodeMemory}. */
   enum Pool {
+    /** Replicated state that does not drain. Together, these uses get half of the heap. */
+    STATE(64),
     /** Together, these uses get three eighths of the heap. */
-    SHARED,
-    RESERVED
+    SHARED(64),
+    SEPARATE(32),
+    /** As {@link #SEPARATE}, for the uses that end work or let an operator connect. */
+    RESERVED(16);
+
+    /** A use gets one part in this many of its limit, whatever the others hold. */
+    final int guaranteeDivisor;
+
+    Pool(int guaranteeDivisor) {
+      this.guaranteeDivisor = guaranteeDivisor;
+    }
   }
 
   final int heapDivisor;

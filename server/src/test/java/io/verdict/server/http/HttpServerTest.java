@@ -12,6 +12,9 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.netty.ClientLimits;
+import io.verdict.server.runtime.MemoryConfig;
+import io.verdict.server.runtime.MemoryUse;
+import io.verdict.server.runtime.NodeMemory;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +32,7 @@ class HttpServerTest {
 
   private final List<Request> requests = new ArrayList<>();
   private final CompletableFuture<Response> response = new CompletableFuture<>();
+  private final NodeMemory memory = new NodeMemory(MemoryConfig.DEFAULT);
   private final EmbeddedChannel channel =
       new EmbeddedChannel(
           new HttpServer(
@@ -36,7 +40,8 @@ class HttpServerTest {
                 requests.add(request);
                 return response;
               },
-              null));
+              null,
+              memory));
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -198,7 +203,9 @@ class HttpServerTest {
     EmbeddedChannel listener =
         new EmbeddedChannel(
             new ConnectionLimiter(
-                new ClientLimits(100, 0, 1 << 30, 256, 147), new IdleConnections()));
+                new ClientLimits(100, 0, 1 << 30, 256, 147),
+                memory.getBudget(MemoryUse.HTTP_CONNECTIONS),
+                new IdleConnections()));
     for (int index = 0; index < 16; index++) {
       listener.writeInbound(new EmbeddedChannel());
     }

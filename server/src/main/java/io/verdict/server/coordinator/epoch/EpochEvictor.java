@@ -18,6 +18,7 @@ import io.verdict.server.coordinator.format.StateRecord;
 import io.verdict.server.coordinator.state.LeaderLog;
 import io.verdict.server.coordinator.state.ShardState;
 import io.verdict.server.coordinator.store.ShardStore;
+import io.verdict.server.runtime.MemoryBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -49,6 +50,9 @@ public final class EpochEvictor {
   /** The occupancy from which the idle timeout falls geometrically to its minimum at the limit. */
   private static final double PRESSURE_OCCUPANCY = 0.8;
 
+  /** Outcomes keep one part in this many of their limit while the node's total is exhausted. */
+  private static final int EXHAUSTED_OUTCOME_DIVISOR = 8;
+
   private static final long MIN_IDLE_TIMEOUT_MILLIS = 5_000;
 
   /** Within this time the partitions of every open transaction have asked a new leader about it. */
@@ -69,6 +73,7 @@ public final class EpochEvictor {
   private final Map<Long, Long> refreshMillisByProducerId = new HashMap<>();
   private final int maxOpenProducers;
   private final long maxOutcomeBytes;
+  private final MemoryBudget nodeBudget;
   private final long termStartNanos;
   private long lastBelowLimitNanos;
   private long reducedIdleTimeoutMillis = Long.MAX_VALUE;
@@ -95,6 +100,7 @@ public final class EpochEvictor {
     this.loop = loop;
     this.maxOpenProducers = store.memory.maxOpenProducers();
     this.maxOutcomeBytes = store.memory.maxOutcomeBytes();
+    this.nodeBudget = store.memory.openProducers();
     this.termStartNanos = loop.getActiveNanos();
     this.lastBelowLimitNanos = termStartNanos;
     this.idleTimeoutMillis = config.producerIdleTimeout().toMillis();
@@ -121,7 +127,7 @@ public final class EpochEvictor {
    */
   ErrorCode getCapacityError() {
     if (state.getOpenEpochs().size() < maxOpenProducers) {
-      return ErrorCode.NONE;
+      return nodeBudget.isParentExhausted() ? ErrorCode.OVERLOADED : ErrorCode.NONE;
     }
     return loop.getActiveNanos() - lastBelowLimitNanos < 2 * DISCOVERY_NANOS
         ? ErrorCode.OVERLOADED
@@ -228,12 +234,14 @@ public final class EpochEvictor {
     for (ProducerEpoch epoch : state.getOpenEpochs()) {
       heapBytes += epoch.estimateOutcomeHeapBytes();
     }
-    if (heapBytes <= maxOutcomeBytes) {
+    long limitBytes =
+        maxOutcomeBytes / (nodeBudget.isParentExhausted() ? EXHAUSTED_OUTCOME_DIVISOR : 1);
+    if (heapBytes <= limitBytes) {
       return;
     }
     List<ProducerEpoch> epochs = new ArrayList<>(state.getOpenEpochs());
     epochs.sort(Comparator.comparingLong(ProducerEpoch::estimateOutcomeHeapBytes).reversed());
-    for (int index = 0; heapBytes > maxOutcomeBytes; index++) {
+    for (int index = 0; heapBytes > limitBytes; index++) {
       heapBytes -= epochs.get(index).estimateOutcomeHeapBytes();
       log.closeEpoch(epochs.get(index));
     }
@@ -287,7 +295,10 @@ public final class EpochEvictor {
   }
 
   private void updateReducedIdleTimeout() {
-    double occupancy = Math.min(1, (double) state.getOpenEpochs().size() / maxOpenProducers);
+    double occupancy =
+        nodeBudget.isParentExhausted()
+            ? 1
+            : Math.min(1, (double) state.getOpenEpochs().size() / maxOpenProducers);
     double pressure =
         loop.getActiveNanos() - termStartNanos < DISCOVERY_NANOS
             ? 0

@@ -9,6 +9,7 @@ import io.verdict.server.runtime.NodeMemory;
  * One shard's part of its controller's heap. Every controller replicates every shard, so the limits
  * on replicated state protect the followers too, if their heaps are equal.
  *
+ * @param openProducers counts the open epochs and their outcomes against the node's total
  * @param maxOpenProducers the open epochs, each of which every shard holds
  * @param maxOutcomeBytes the outcomes that are not yet in the store
  * @param maxRegistrationBytes the undecided transactions of Kafka producers
@@ -17,13 +18,14 @@ import io.verdict.server.runtime.NodeMemory;
  */
 public record ShardMemory(
     RequestBudgets requests,
+    MemoryBudget openProducers,
     int maxOpenProducers,
     long maxOutcomeBytes,
     long maxRegistrationBytes,
     long maxPendingWrites,
     long maxFilterBytes) {
   /** An open epoch without its outcomes, and its part of a snapshot. */
-  static final int EPOCH_BYTES = 700;
+  public static final int EPOCH_BYTES = 700;
 
   private static final int STORE_WRITE_BYTES = 160;
 
@@ -33,16 +35,21 @@ public record ShardMemory(
     long maxRequestCount = config.maxPendingRequests();
     long decisionBytes = maxRequestCount * RequestBudgets.DECISION_BYTES;
     long queryBytes = maxRequestCount * RequestBudgets.QUERY_BYTES;
+    long registrationBytes = heapBytes / 32;
+    long writeBytes = heapBytes / 16;
+    long filterBytes = heapBytes / 8;
+    memory.reserveFixedBytes(filterBytes, registrationBytes + writeBytes);
     return new ShardMemory(
         new RequestBudgets(
             MemoryBudget.createFairShare(decisionBytes, memory.getBudget(MemoryUse.COMMITS)),
             MemoryBudget.createFairShare(decisionBytes, memory.getBudget(MemoryUse.ABORTS)),
             MemoryBudget.createFairShare(queryBytes, memory.getBudget(MemoryUse.QUERIES)),
             MemoryBudget.createFairShare(queryBytes, memory.getBudget(MemoryUse.INQUIRERS))),
+        memory.getBudget(MemoryUse.OPEN_PRODUCERS),
         (int) Math.min(config.maxOpenProducers(), heapBytes / 6 / EPOCH_BYTES),
         heapBytes / 6,
-        heapBytes / 32,
-        heapBytes / 16 / STORE_WRITE_BYTES,
-        heapBytes / 8);
+        registrationBytes,
+        writeBytes / STORE_WRITE_BYTES,
+        filterBytes);
   }
 }

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The limits, buffers and loops that all of a node's connections share. It is thread-safe. */
 public final class NodeResources {
+  public final NodeMemory memory;
+
   /** Holds partial frames, and requests until they are answered. */
   public final MemoryBudget requestBudget;
 
@@ -25,6 +27,7 @@ public final class NodeResources {
   private volatile int maxTransactionTimeoutMillis = Limits.MAX_TRANSACTION_TIMEOUT_MILLIS;
 
   public NodeResources(int loopCount, NodeMemory memory) {
+    this.memory = memory;
     loops = new AtomicReferenceArray<>(loopCount);
     requestBudget = memory.getBudget(MemoryUse.KAFKA_REQUESTS);
     responseBudget = memory.getBudget(MemoryUse.KAFKA_RESPONSES);

@@ -25,6 +25,7 @@ import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.write.KeyedLog;
 import io.verdict.server.partition.write.WriteHandler;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MemoryUse;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -128,8 +129,13 @@ public final class PartitionCoordinator {
         new HeapShare(
             context.cluster()::getMetadata,
             partition.getGroupId(),
-            Runtime.getRuntime().maxMemory());
-    this.log = new OffsetsLog(keyedLog, heap::getLimitBytes, this::close);
+            context.memory().getHeapBytes());
+    this.log =
+        new OffsetsLog(
+            keyedLog,
+            heap::getLimitBytes,
+            context.getBudget(MemoryUse.CONSUMER_OFFSETS),
+            this::close);
     this.clock = new OffsetsClock(context.loop());
     this.sessions = new SessionTracker(context.loop());
     this.ownership = new PartitionOwnership(context.loop());

@@ -34,7 +34,18 @@ public final class KeyedRecords {
   public record UnstableBatch(ByteBuffer batch, @Nullable TransactionId openTransactionId) {}
 
   /** The number of some records, and their encoded size. */
-  public record Size(long recordCount, long sizeBytes) {}
+  public record Size(long recordCount, long sizeBytes) {
+    /** The objects of a record here and in Kafka's state machine. */
+    private static final int RECORD_HEAP_BYTES = 450;
+
+    /** Those two have a copy of the key and value, and so has the latest snapshot. */
+    private static final int COPY_COUNT = 3;
+
+    /** Returns the heap of these records on a leader, which every replica may become. */
+    public long estimateHeapBytes() {
+      return RECORD_HEAP_BYTES * recordCount + COPY_COUNT * sizeBytes;
+    }
+  }
 
   KeyedRecords(PartitionSnapshot.Version1 snapshot, AbortedBatches abortedBatches) {
     snapshot.keyedRecords().forEach(this::putRecord);

@@ -98,7 +98,8 @@ public final class PartitionState {
     abortedBatches = snapshot.decodeAbortedBatches();
     sequences = SequenceTable.decodeTable(snapshot.sequenceTable());
     keyedRecords = new KeyedRecords(snapshot, abortedBatches);
-    hasKeyedWrites = !snapshot.unstableKeyedWrites().isEmpty();
+    hasKeyedWrites =
+        !snapshot.unstableKeyedWrites().isEmpty() || !snapshot.keyedRecords().isEmpty();
     hasExpiredProducers = snapshot.hasExpiredProducers();
     for (int index = 0; index < snapshot.transactions().size(); index++) {
       PartitionSnapshot.Transaction stored = snapshot.transactions().get(index);
@@ -234,6 +235,13 @@ public final class PartitionState {
       applyStableKeyedWrites();
     }
     return opened;
+  }
+
+  long estimateKeyedHeapBytes() {
+    return hasKeyedWrites
+        ? keyedRecords.getStableSize().estimateHeapBytes()
+            + keyedRecords.getUnstableSize().estimateHeapBytes()
+        : 0;
   }
 
   private void applyStableKeyedWrites() {

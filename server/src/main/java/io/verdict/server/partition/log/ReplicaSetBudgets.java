@@ -27,12 +27,18 @@ public final class ReplicaSetBudgets {
   static final class Share {
     final MemoryBudget sequences;
     final MemoryBudget transactions;
+
+    /** The node's budget, since the group coordinator divides it per partition. */
+    final MemoryBudget keyedRecords;
+
     volatile int partitionCount = 1;
 
     /** By how much one partition's state may exceed what is counted for it. */
     volatile long maxUncountedBytes;
 
-    private Share(MemoryBudget nodeSequences, MemoryBudget nodeTransactions) {
+    private Share(
+        MemoryBudget nodeSequences, MemoryBudget nodeTransactions, MemoryBudget keyedRecords) {
+      this.keyedRecords = keyedRecords;
       sequences = new MemoryBudget(nodeSequences.getLimitBytes(), nodeSequences);
       transactions = new MemoryBudget(nodeTransactions.getLimitBytes(), nodeTransactions);
     }
@@ -40,16 +46,19 @@ public final class ReplicaSetBudgets {
 
   private final MemoryBudget sequences;
   private final MemoryBudget transactions;
+  private final MemoryBudget keyedRecords;
   private final Map<Set<Integer>, Share> shares = new ConcurrentHashMap<>();
 
   public ReplicaSetBudgets(NodeMemory memory) {
     sequences = memory.getBudget(MemoryUse.SEQUENCES);
     transactions = memory.getBudget(MemoryUse.OPEN_TRANSACTIONS);
+    keyedRecords = memory.getBudget(MemoryUse.CONSUMER_OFFSETS);
   }
 
   /** A new share has only the node's limits until {@link #updateLimits}. */
   public Share getShare(int... nodeIds) {
-    return shares.computeIfAbsent(toSet(nodeIds), unused -> new Share(sequences, transactions));
+    return shares.computeIfAbsent(
+        toSet(nodeIds), unused -> new Share(sequences, transactions, keyedRecords));
   }
 
   /**

@@ -17,13 +17,17 @@ public final class StateAccount {
   private ReplicaSetBudgets.Share share;
   private long sequenceBytes;
   private long transactionBytes;
+  private long keyedBytes;
 
   public StateAccount(ReplicaSetBudgets.Share share) {
     this.share = share;
   }
 
   public void updateSize(PartitionState state) {
-    setBytes(computeSequenceBytes(state), computeTransactionBytes(state));
+    setBytes(
+        computeSequenceBytes(state),
+        computeTransactionBytes(state),
+        state.estimateKeyedHeapBytes());
   }
 
   /**
@@ -34,7 +38,9 @@ public final class StateAccount {
         computeSequenceBytes(state)
             - sequenceBytes
             + computeTransactionBytes(state)
-            - transactionBytes;
+            - transactionBytes
+            + state.estimateKeyedHeapBytes()
+            - keyedBytes;
     if (growthBytes > share.maxUncountedBytes) {
       updateSize(state);
     }
@@ -58,7 +64,7 @@ public final class StateAccount {
   }
 
   public void releaseMemory() {
-    setBytes(0, 0);
+    setBytes(0, 0, 0);
   }
 
   /** Nothing verifies an idempotent producer's id, so those cannot take the whole budget. */
@@ -75,7 +81,8 @@ public final class StateAccount {
 
   /** Returns the fraction of the sequence budget that is in use. */
   public double getSequenceUsage() {
-    return (double) share.sequences.getUsedBytes() / Math.max(1, share.sequences.getLimitBytes());
+    long usedBytes = share.sequences.getUsedBytes();
+    return (double) usedBytes / Math.max(1, usedBytes + share.sequences.getAvailableBytes());
   }
 
   public boolean needsProducerExpiration() {
@@ -91,7 +98,11 @@ public final class StateAccount {
             > maxBytes;
   }
 
-  private void setBytes(long newSequenceBytes, long newTransactionBytes) {
+  private void setBytes(long newSequenceBytes, long newTransactionBytes, long newKeyedBytes) {
+    if (newKeyedBytes != keyedBytes) {
+      share.keyedRecords.reserveBytes(newKeyedBytes - keyedBytes);
+      keyedBytes = newKeyedBytes;
+    }
     if (newSequenceBytes != sequenceBytes) {
       share.sequences.reserveBytes(newSequenceBytes - sequenceBytes);
       sequenceBytes = newSequenceBytes;

@@ -15,6 +15,8 @@ import io.verdict.server.kafka.group.offsets.OffsetsBudget;
 import io.verdict.server.partition.log.KeyedRecords;
 import io.verdict.server.partition.write.KeyedLog;
 import io.verdict.server.runtime.MemoryBudget;
+import io.verdict.server.runtime.MemoryUse;
+import io.verdict.server.runtime.NodeMemory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,6 +30,7 @@ import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
@@ -281,6 +284,27 @@ class GroupLimitsTest {
     fixture.commitOffset(1);
   }
 
+  @Test
+  void refusesNewOffsetsRetriablyWhileOtherStateFillsTheNode() {
+    fixture.awaitResult(fixture.admin.createTopicAsync("wide", 50, Map.of()));
+    fixture.simulator.runFor(Duration.ofSeconds(2));
+    assertThat(commitOffsets(GROUP, "")).isEqualTo(Errors.NONE);
+    fixture.simulator.runFor(Duration.ofSeconds(2));
+    NodeMemory memory = fixture.getResources(fixture.findCoordinator()).memory;
+    MemoryBudget offsets = memory.getBudget(MemoryUse.CONSUMER_OFFSETS);
+    offsets.reserveBytes(memory.getHeapBytes() / 4);
+    MemoryBudget sequences = memory.getBudget(MemoryUse.SEQUENCES);
+    sequences.reserveBytes(sequences.getLimitBytes());
+    OffsetsBudget budget = new OffsetsBudget(getKeyedLog(), memory::getHeapBytes, offsets);
+
+    assertThat(commitOffsets(GROUP, "")).as("existing offsets").isEqualTo(Errors.NONE);
+    assertThatThrownBy(() -> budget.admitRecords(encodeOffsets(1)))
+        .isInstanceOf(RetriableException.class);
+
+    sequences.releaseBytes(sequences.getLimitBytes());
+    budget.admitRecords(encodeOffsets(1));
+  }
+
   private Errors subscribeToPattern(String memberId, String pattern) {
     ConsumerGroupHeartbeatRequestData join =
         new ConsumerGroupHeartbeatRequestData()
@@ -319,7 +343,8 @@ class GroupLimitsTest {
         fixture.getResources(fixture.findCoordinator()).getLoop(0).getMetadata();
     HeapShare share =
         new HeapShare(() -> metadata, OffsetsTopic.findPartition(metadata, GROUP), maxHeapBytes);
-    return new OffsetsBudget(getKeyedLog(), share::getLimitBytes);
+    return new OffsetsBudget(
+        getKeyedLog(), share::getLimitBytes, new MemoryBudget(maxHeapBytes, null));
   }
 
   private static List<OffsetsBudget.EncodedRecord> encodeOffsets(int count) {

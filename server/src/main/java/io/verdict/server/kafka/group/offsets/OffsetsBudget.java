@@ -5,6 +5,7 @@ import io.verdict.server.kafka.group.membership.ClassicSubscriptions;
 import io.verdict.server.partition.log.KeyedRecords.KeyedRecord;
 import io.verdict.server.partition.log.KeyedRecords.Size;
 import io.verdict.server.partition.write.KeyedLog;
+import io.verdict.server.runtime.MemoryBudget;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +26,6 @@ public final class OffsetsBudget {
   /** Bounds the keys and values in each snapshot, whatever the heap. */
   private static final long MAX_STATE_BYTES = 32 << 20;
 
-  /** The objects of a record in {@link KeyedLog} and in Kafka's state machine. */
-  private static final int RECORD_HEAP_BYTES = 450;
-
-  /** Those two have a copy of the key and value, and so has the latest snapshot. */
-  private static final int COPY_COUNT = 3;
-
   public static final int TOPIC_NAME_HEAP_BYTES = 128;
   private static final int PARTITION_HEAP_BYTES = 64;
 
@@ -42,6 +37,7 @@ public final class OffsetsBudget {
 
   private final KeyedLog log;
   private final LongSupplier heapLimit;
+  private final MemoryBudget nodeBudget;
 
   /** The latest appended records other than offsets. */
   private final Map<ApiMessage, Cost> groupCosts = new HashMap<>();
@@ -68,7 +64,8 @@ public final class OffsetsBudget {
     static final Cost NONE = new Cost(0, 0);
   }
 
-  public OffsetsBudget(KeyedLog log, LongSupplier heapLimit) {
+  public OffsetsBudget(KeyedLog log, LongSupplier heapLimit, MemoryBudget nodeBudget) {
+    this.nodeBudget = nodeBudget;
     this.log = log;
     this.heapLimit = heapLimit;
   }
@@ -100,12 +97,16 @@ public final class OffsetsBudget {
     long limitBytes = heapLimit.getAsLong();
     long reserveBytes = limitBytes / RESERVE_DIVISOR;
     Size stable = log.getStableSize();
-    long freeBytes = limitBytes - estimateHeap(stable) - elementBytes;
+    long freeBytes = limitBytes - stable.estimateHeapBytes() - elementBytes;
     if (offsetGrowth > 0 || (groupGrowth > 0 && groupBytes + groupGrowth > reserveBytes)) {
       checkState(stable.sizeBytes() + encodedBytes <= MAX_STATE_BYTES, MAX_STATE_BYTES, "");
       checkState(offsetGrowth + groupGrowth <= freeBytes, limitBytes, ", its share of the heap");
+      if (nodeBudget.isParentExhausted()) {
+        throw Errors.COORDINATOR_NOT_AVAILABLE.exception(
+            "The node's other state leaves no heap for new groups and offsets");
+      }
     }
-    long unstableBytes = estimateHeap(log.getUnstableSize()) + uncommittedBytes;
+    long unstableBytes = log.getUnstableSize().estimateHeapBytes() + uncommittedBytes;
     if (unstableBytes > 0 && unstableBytes + writtenBytes > Math.max(0, freeBytes) + reserveBytes) {
       throw Errors.COORDINATOR_NOT_AVAILABLE.exception(
           "Changes of %d bytes await replication or the end of a transaction"
@@ -126,11 +127,11 @@ public final class OffsetsBudget {
 
   /** Counts an appended batch until {@link #releaseBatch}, from when the log counts it. */
   public void reserveBatch(Size size) {
-    uncommittedBytes += estimateHeap(size);
+    uncommittedBytes += size.estimateHeapBytes();
   }
 
   public void releaseBatch(Size size) {
-    uncommittedBytes -= estimateHeap(size);
+    uncommittedBytes -= size.estimateHeapBytes();
   }
 
   private long estimateOffsetGrowth(EncodedRecord record, long costBytes) {
@@ -139,7 +140,7 @@ public final class OffsetsBudget {
       return costBytes;
     }
     int storedBytes = stored.key().length + Math.max(stored.value().length, SMALL_OFFSET_BYTES);
-    return Math.max(0, costBytes - estimateHeap(new Size(1, storedBytes)));
+    return Math.max(0, costBytes - new Size(1, storedBytes).estimateHeapBytes());
   }
 
   private static void checkState(boolean isWithinLimit, long limitBytes, String limitName) {
@@ -150,16 +151,13 @@ public final class OffsetsBudget {
     }
   }
 
-  private static long estimateHeap(Size size) {
-    return RECORD_HEAP_BYTES * size.recordCount() + COPY_COUNT * size.sizeBytes();
-  }
-
   private static Cost estimateCost(EncodedRecord record) {
     if (record.value() == null) {
       return Cost.NONE;
     }
     long elementBytes = estimateElements(record.record().value().message());
-    return new Cost(estimateHeap(new Size(1, record.getSizeBytes())) + elementBytes, elementBytes);
+    return new Cost(
+        new Size(1, record.getSizeBytes()).estimateHeapBytes() + elementBytes, elementBytes);
   }
 
   /** The state machine has hash table entries for elements that take a few bytes in a record. */

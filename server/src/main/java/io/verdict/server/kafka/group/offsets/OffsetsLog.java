@@ -11,6 +11,7 @@ import io.verdict.server.partition.log.KeyedRecords.Size;
 import io.verdict.server.partition.log.KeyedRecords.UnstableBatch;
 import io.verdict.server.partition.write.KeyedLog;
 import io.verdict.server.partition.write.WriteCallback;
+import io.verdict.server.runtime.MemoryBudget;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -58,9 +59,10 @@ public final class OffsetsLog {
   private record Waiter(long batchCount, Runnable onCommit, Runnable onClose) {}
 
   /** Calls {@code onFailure}, which must close this log, when an append is refused or lost. */
-  public OffsetsLog(KeyedLog log, LongSupplier heapLimit, Runnable onFailure) {
+  public OffsetsLog(
+      KeyedLog log, LongSupplier heapLimit, MemoryBudget nodeBudget, Runnable onFailure) {
     this.log = log;
-    this.budget = new OffsetsBudget(log, heapLimit);
+    this.budget = new OffsetsBudget(log, heapLimit, nodeBudget);
     this.onFailure = onFailure;
   }
 
