@@ -33,6 +33,7 @@ class CongestionTest extends SimulatedClientFixture {
 
   private final VerdictProducer<String, String> producer = openProducer(Map.of());
   private final Set<Integer> refusedPartitions = new HashSet<>();
+  private int immediateRefusalCount;
 
   @Test
   void admitsBurstsDuringAFailover() {
@@ -185,6 +186,54 @@ class CongestionTest extends SimulatedClientFixture {
                 .map(CommitTransaction::transactionId)
                 .distinct())
         .hasSize(1_000 - (int) refusedCount);
+  }
+
+  @Test
+  void refusesWaitingCallsAsSoonAsTheQuorumLeaseEnds() {
+    cluster.poolShareBytes = POOL_SHARE_BYTES;
+    runForMillis(1_000);
+    cluster.holdFilter = CommitTransaction.class::isInstance;
+    cluster.hasQuorum = false;
+
+    CompletableFuture<Outcome> waitingCall = startKeyedCalls(producer, "stall", 1_000).get(999);
+    runForMillis(2_400);
+
+    for (var call : List.of(waitingCall, startKeyedCalls(producer, "new", 1).get(0))) {
+      assertThat(call.getNow(null))
+          .matches(CongestionTest::isRefusal)
+          .extracting(outcome -> ((Unknown) outcome).reason())
+          .isEqualTo(Unknown.Reason.NO_QUORUM);
+    }
+  }
+
+  @Test
+  void refusesTheExcessOfAnOverloadAtOnce() {
+    reduceShardCredit();
+    cluster.holdFilter = CommitTransaction.class::isInstance;
+
+    runOpenLoop(5);
+
+    assertThat(immediateRefusalCount).isGreaterThan(MEASURED_STEP_COUNT * 4 / 5 * 90 / 100);
+  }
+
+  @Test
+  void keepsAnUnchangedLoadWhenTheLatencyRisesAboveTheGrant() {
+    reduceShardCredit();
+    runOpenLoop(1);
+    cluster.holdFilter = CommitTransaction.class::isInstance;
+
+    // The first answer comes after 1 s, and all later ones take as long.
+    List<CompletableFuture<Outcome>> calls = new ArrayList<>();
+    for (int step = 0; step < 1_000; step++) {
+      calls.addAll(startKeyedCalls(producer, "step-" + step, 1));
+      if (step >= 200) {
+        cluster.deliverOldestHeldRequest();
+      }
+      runForMillis(5);
+    }
+
+    assertThat(calls).filteredOn(CompletableFuture::isDone).hasSizeGreaterThan(790);
+    assertThat(calls).noneMatch(call -> isRefusal(call.getNow(null)));
   }
 
   @Test
@@ -408,6 +457,7 @@ class CongestionTest extends SimulatedClientFixture {
     for (int step = 0; step < WARM_UP_STEP_COUNT + MEASURED_STEP_COUNT; step++) {
       if (step == WARM_UP_STEP_COUNT) {
         latenciesMillis.clear();
+        immediateRefusalCount = 0;
       }
       long startNanos = loop.getMonotonicNanos();
       int partition = simulator.getRandom().nextInt(10) == 0 ? 0 : 1;
@@ -420,6 +470,7 @@ class CongestionTest extends SimulatedClientFixture {
                       latenciesMillis.add((loop.getMonotonicNanos() - startNanos) / 1_000_000);
                     } else {
                       refusedPartitions.add(partition);
+                      immediateRefusalCount += loop.getMonotonicNanos() == startNanos ? 1 : 0;
                     }
                   });
       if (step % stepsPerAnswer == 0) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.Committed;
 import io.verdict.client.Outcome;
+import io.verdict.client.Unknown;
 import io.verdict.client.VerdictProducer;
 import io.verdict.server.runtime.MemoryConfig;
 import io.verdict.server.runtime.MemoryUse;
@@ -39,6 +40,26 @@ class SequenceBudgetTest {
     assertThat(getEndOffset("orders")).isEqualTo(2);
   }
 
+  @Test
+  void fullBudgetStopsOnlyTheNewPartitionAndLetsItsRetryCommitOnce() {
+    assertThat(commitRecords("orders")).isInstanceOf(Committed.class);
+    scenario.runFor(ofMillis(200));
+
+    CompletableFuture<Outcome> blocked = startCommit("blocked", "audit");
+    for (int round = 0; round < 50; round++) {
+      assertThat(commitRecords("orders")).isInstanceOf(Committed.class);
+      scenario.runFor(ofMillis(200));
+    }
+
+    assertThat(blocked.getNow(null)).isInstanceOf(Unknown.class);
+    assertThat(getEndOffset("audit")).isZero();
+    scenario.runFor(ofSeconds(5));
+    CompletableFuture<Outcome> retried = startCommit("blocked", "audit");
+    scenario.waitUntil(ofMillis(500), retried::isDone);
+    assertThat(retried.join()).isInstanceOf(Committed.class);
+    assertThat(getEndOffset("audit")).isOne();
+  }
+
   private static Scenario startCluster() {
     MemoryConfig memory = MemoryConfig.DEFAULT.withLimit(MemoryUse.SEQUENCES, 1);
     return Scenario.startCluster(
@@ -47,17 +68,13 @@ class SequenceBudgetTest {
   }
 
   private Outcome commitRecords(String... topics) {
-    CompletableFuture<Outcome> outcome =
-        producer.commitRecordsAsync(
-            "key-" + keyCount++,
-            Arrays.stream(topics)
-                .map(
-                    topic ->
-                        new ProducerRecord<byte[], byte[]>(
-                            topic, 0, null, Topics.createValue(0, 0, 0)))
-                .toList());
+    CompletableFuture<Outcome> outcome = startCommit("key-" + keyCount++, topics);
     scenario.waitUntil(ofMillis(500), outcome::isDone);
     return outcome.join();
+  }
+
+  private CompletableFuture<Outcome> startCommit(String key, String... topics) {
+    return producer.commitRecordsAsync(key, Arrays.stream(topics).map(topic -> new ProducerRecord<byte[], byte[]>(topic, 0, null, Topics.createValue(0, 0, 0))).toList());
   }
 
   private long getEndOffset(String topic) {

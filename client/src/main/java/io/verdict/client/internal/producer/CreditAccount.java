@@ -154,8 +154,7 @@ final class CreditAccount {
     long maxCreditNanos = timing.getMaxCreditNanos();
     creditNanos = grantNanos + timing.getClientCreditNanos(conditions.roundTripNanos);
     if (isOverloaded()) {
-      creditNanos =
-          Math.min(creditNanos, timing.getOverloadedCreditNanos(conditions.roundTripNanos));
+      creditNanos = Math.min(creditNanos, timing.getOverloadedCreditNanos(conditions.roundTripNanos));
     } else if (!conditions.hasExcessDemand && !conditions.isOverloaded) {
       creditNanos = Math.max(creditNanos, timing.getRecoveryCreditNanos());
     }
@@ -235,7 +234,8 @@ final class CreditAccount {
       hasRefused = false;
       markOverloaded(timing.getOverloadMemoryNanos());
     }
-    double queueBytes = getThroughput() * (double) timing.getOverloadWaitNanos(creditNanos);
+    // A longer queue would refuse calls only after their serialization and their wait. A call that waits for one destination would also hold back all others.
+    double queueBytes = scope == Scope.DESTINATION ? 0 : getThroughput() * (double) timing.getOverloadWaitNanos(creditNanos) / 2;
     availableBytes =
         isOverloaded()
             ? (long) Math.ceil(limitBytes + queueBytes - inFlightBytes - debtBytes) - waitingBytes

@@ -206,8 +206,9 @@ public final class ProducerCredits {
 
   /** Records that a call got no credit from {@code account}. */
   void markOverloaded(CreditAccount account) {
-    // A queue that no node has reported may be one that all calls share.
-    if (account != total && !account.isReduced() && !account.isStalled()) {
+    // A surge, or a queue that no node has reported, may affect all calls.
+    boolean isReported = account.getGrantNanos() < conditions.timing.getRecoveryCreditNanos();
+    if (account != total && (!isReported || conditions.hasExcessDemand) && !account.isStalled()) {
       markOverloaded(total);
     }
     account.markOverloaded(conditions.timing.getOverloadMemoryNanos());

@@ -127,7 +127,7 @@ final class TransactionRegistry {
     waitingCallCount++;
   }
 
-  /** A first attempt was admitted with its call, so neither a close nor an outage refuses it. */
+  /** A first attempt was admitted with its call, so a close does not refuse it. */
   synchronized TransactionState beginAttempt(KeyedCommitCall call) {
     if (!endWait(call)) {
       throwIfRefused(findAvailabilityError(call.shard));
@@ -315,10 +315,12 @@ final class TransactionRegistry {
     if (fenced) {
       return FENCED_REFUSAL;
     }
-    if (clock.getMonotonicNanos() >= quorumExpiryNanos.get(shard)) {
-      return noQuorumRefusals[shard];
-    }
-    return diskFullFlags.get(shard) != 0 ? diskFullRefusals[shard] : null;
+    RefusedException refusal = findQuorumRefusal(shard);
+    return refusal == null && diskFullFlags.get(shard) != 0 ? diskFullRefusals[shard] : refusal;
+  }
+
+  @Nullable RefusedException findQuorumRefusal(int shard) {
+    return clock.getMonotonicNanos() >= quorumExpiryNanos.get(shard) ? noQuorumRefusals[shard] : null;
   }
 
   private synchronized @Nullable RefusedException findInFlightError() {
