@@ -10,6 +10,7 @@ import io.verdict.server.raft.health.PeerMonitor;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MemoryUse;
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 
 /**
  * Decides the credit time that one event loop grants, and reports a reduced one to every
@@ -45,10 +46,16 @@ public final class CreditIssuer {
   /** A round trip with this much waiting has half the weight of one without. */
   private static final double PRECISE_WAIT_NANOS = (double) MILLISECONDS.toNanos(25);
 
+  /** Above it, the node's code is cold. */
+  private static final double MAX_COMPILER_UTILIZATION = 0.25;
+
+  private static final double COMPILER_SMOOTHING_NANOS = (double) MILLISECONDS.toNanos(1_000);
+
   private final LoopContext context;
   private final ClusterClient cluster;
   private final LogStore logStore;
   private final PeerMonitor peers;
+  private final LongSupplier compilationClock;
   private final CreditTiming timing;
   private long queueCreditNanos;
   private long reportedCreditNanos;
@@ -56,21 +63,29 @@ public final class CreditIssuer {
 
   private long networkDelayNanos;
   private double syncDelayNanos;
+  private long checkNanos;
+  private long compilationNanos;
+
+  /** The recent fraction of the time in which the JIT compiler had work. */
+  private double compilerUtilization;
 
   private CreditIssuer(
-      LoopContext context, ClusterClient cluster, LogStore logStore, PeerMonitor peers) {
+      LoopContext context, ClusterClient cluster, LogStore logStore, PeerMonitor peers, LongSupplier compilationClock) {
     this.context = context;
     this.cluster = cluster;
     this.logStore = logStore;
     this.peers = peers;
+    this.compilationClock = compilationClock;
+    compilationNanos = compilationClock.getAsLong();
+    checkNanos = context.loop().getMonotonicNanos();
     timing = new CreditTiming(cluster.getTiming());
     queueCreditNanos = timing.getMaxCreditNanos();
     reportedCreditNanos = queueCreditNanos;
   }
 
   public static void startIssuer(
-      LoopContext context, ClusterClient cluster, LogStore logStore, PeerMonitor peers) {
-    CreditIssuer issuer = new CreditIssuer(context, cluster, logStore, peers);
+      LoopContext context, ClusterClient cluster, LogStore logStore, PeerMonitor peers, LongSupplier compilationClock) {
+    CreditIssuer issuer = new CreditIssuer(context, cluster, logStore, peers, compilationClock);
     context
         .loop()
         .scheduleRepeating(
@@ -80,12 +95,17 @@ public final class CreditIssuer {
   private void updateCredit() {
     sampleSyncDelay();
     sampleNetworkDelay();
+    sampleCompiler();
     queueCreditNanos =
         Math.min(computeQueueCreditNanos(), (long) (queueCreditNanos * MAX_GROWTH_PER_CHECK));
     long creditNanos =
         Math.min(
             timing.getMaxCreditNanos(),
             queueCreditNanos + timing.getPathCreditNanos(networkDelayNanos));
+    // Cold code is slow even without a queue, and only more work gets it compiled.
+    if (compilerUtilization > MAX_COMPILER_UTILIZATION && !isBacklogged()) {
+      creditNanos = Math.max(creditNanos, timing.getRecoveryCreditNanos());
+    }
     checksSinceReport++;
     if (creditNanos == timing.getMaxCreditNanos()) {
       reportedCreditNanos = creditNanos;
@@ -117,6 +137,15 @@ public final class CreditIssuer {
     networkDelayNanos = Math.max(0, networkDelayNanos);
   }
 
+  private void sampleCompiler() {
+    long elapsedNanos = context.loop().getMonotonicNanos() - checkNanos;
+    long busyNanos = compilationClock.getAsLong() - compilationNanos;
+    checkNanos += elapsedNanos;
+    compilationNanos += busyNanos;
+    compilerUtilization =
+        (compilerUtilization * COMPILER_SMOOTHING_NANOS + (double) busyNanos) / (COMPILER_SMOOTHING_NANOS + (double) elapsedNanos);
+  }
+
   private void sampleSyncDelay() {
     long maxNanos = MAX_SYNC_NANOS_PER_BYTE * context.getBudget(MemoryUse.WRITES).getUsedBytes();
     long sampleNanos =
@@ -124,10 +153,14 @@ public final class CreditIssuer {
     syncDelayNanos += (sampleNanos - syncDelayNanos) / SYNC_SAMPLE_COUNT;
   }
 
-  private long computeQueueCreditNanos() {
-    if (logStore.isBacklogged()
+  private boolean isBacklogged() {
+    return logStore.isBacklogged()
         || context.getBudget(MemoryUse.WRITES).isHalfUsed()
-        || context.getBudget(MemoryUse.COMMITS).isHalfUsed()) {
+        || context.getBudget(MemoryUse.COMMITS).isHalfUsed();
+  }
+
+  private long computeQueueCreditNanos() {
+    if (isBacklogged()) {
       return timing.getMinCreditNanos();
     }
     double workNanos = context.load().getQueueDelayNanos() * context.load().getUtilization();
@@ -135,8 +168,7 @@ public final class CreditIssuer {
         Math.min(
             1, Math.max(workNanos / SATURATED_WORK_NANOS, syncDelayNanos / SATURATED_SYNC_NANOS));
     // The cube leaves the full credit to a loop below 40% of the saturation.
-    return Math.min(
-        timing.getMaxCreditNanos(),
-        (long) (timing.getMinCreditNanos() / (saturation * saturation * saturation)));
+    long creditNanos = (long) (timing.getMinCreditNanos() / (saturation * saturation * saturation));
+    return Math.min(timing.getMaxCreditNanos(), creditNanos);
   }
 }

@@ -20,6 +20,9 @@ import io.verdict.server.runtime.ThreadWorkerFactory;
 import io.verdict.server.security.AccessPolicy;
 import io.verdict.server.security.NodeAuthenticator;
 import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.util.function.LongSupplier;
+import java.util.concurrent.TimeUnit;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -89,7 +92,7 @@ public final class ServerProcess {
             faults == null ? workers : faults.wrapWorkers(workers),
             createStoreFactory(config, settings, disk.getRoot()),
             new SecureRandom(),
-            ServerProcess::getCpuNanos);
+            ServerProcess::getCpuNanos, createCompilationClock());
     node = Node.startNode(config, components, environment, accessPolicy);
     if (authenticator != null) {
       var unused =
@@ -211,6 +214,13 @@ public final class ServerProcess {
             settings.getLong(Setting.KEY_STORE_MEMORY_MIB, 16, 1 << 20) << 20);
     exit.setCompactionCanceller(stores::cancelBackgroundWork);
     return stores;
+  }
+
+  private static LongSupplier createCompilationClock() {
+    CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+    return compiler == null || !compiler.isCompilationTimeMonitoringSupported()
+        ? () -> 0
+        : () -> TimeUnit.MILLISECONDS.toNanos(compiler.getTotalCompilationTime());
   }
 
   private static long getCpuNanos() {
