@@ -179,7 +179,14 @@ final class SimulatedNode {
           Node.startNode(
               config,
               components,
-              new NodeEnvironment(started, disk, started, stores, context.random, () -> 0, resources == null ? () -> 0 : resources::getCompilationNanos));
+              new NodeEnvironment(
+                  started,
+                  disk,
+                  started,
+                  stores,
+                  context.random,
+                  () -> 0,
+                  resources == null ? () -> 0 : resources::getCompilationNanos));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

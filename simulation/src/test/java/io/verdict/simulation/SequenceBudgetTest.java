@@ -74,7 +74,13 @@ class SequenceBudgetTest {
   }
 
   private CompletableFuture<Outcome> startCommit(String key, String... topics) {
-    return producer.commitRecordsAsync(key, Arrays.stream(topics).map(topic -> new ProducerRecord<byte[], byte[]>(topic, 0, null, Topics.createValue(0, 0, 0))).toList());
+    return producer.commitRecordsAsync(
+        key,
+        Arrays.stream(topics)
+            .map(
+                topic ->
+                    new ProducerRecord<byte[], byte[]>(topic, 0, null, Topics.createValue(0, 0, 0)))
+            .toList());
   }
 
   private long getEndOffset(String topic) {

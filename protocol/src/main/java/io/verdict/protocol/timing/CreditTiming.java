@@ -40,7 +40,8 @@ public record CreditTiming(Timing base) {
   }
 
   /**
-   * Returns the highest credit time while a producer refuses calls. It bounds the queue of a bottleneck that no node reports, such as the uplink.
+   * Returns the highest credit time while a producer refuses calls. It bounds the queue of a
+   * bottleneck that no node reports, such as the uplink.
    */
   public long getOverloadedCreditNanos(long gatewayRoundTripNanos) {
     long commitNanos =

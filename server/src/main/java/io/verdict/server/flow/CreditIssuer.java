@@ -70,7 +70,11 @@ public final class CreditIssuer {
   private double compilerUtilization;
 
   private CreditIssuer(
-      LoopContext context, ClusterClient cluster, LogStore logStore, PeerMonitor peers, LongSupplier compilationClock) {
+      LoopContext context,
+      ClusterClient cluster,
+      LogStore logStore,
+      PeerMonitor peers,
+      LongSupplier compilationClock) {
     this.context = context;
     this.cluster = cluster;
     this.logStore = logStore;
@@ -84,7 +88,11 @@ public final class CreditIssuer {
   }
 
   public static void startIssuer(
-      LoopContext context, ClusterClient cluster, LogStore logStore, PeerMonitor peers, LongSupplier compilationClock) {
+      LoopContext context,
+      ClusterClient cluster,
+      LogStore logStore,
+      PeerMonitor peers,
+      LongSupplier compilationClock) {
     CreditIssuer issuer = new CreditIssuer(context, cluster, logStore, peers, compilationClock);
     context
         .loop()
@@ -143,7 +151,8 @@ public final class CreditIssuer {
     checkNanos += elapsedNanos;
     compilationNanos += busyNanos;
     compilerUtilization =
-        (compilerUtilization * COMPILER_SMOOTHING_NANOS + (double) busyNanos) / (COMPILER_SMOOTHING_NANOS + (double) elapsedNanos);
+        (compilerUtilization * COMPILER_SMOOTHING_NANOS + (double) busyNanos)
+            / (COMPILER_SMOOTHING_NANOS + (double) elapsedNanos);
   }
 
   private void sampleSyncDelay() {

@@ -24,7 +24,13 @@ public record NodeEnvironment(
     LongSupplier cpuNanos,
     LongSupplier compilationNanos) {
   /** For a process whose code needs no compilation. */
-  public NodeEnvironment(Network network, Disk disk, Worker.Factory workers, KeyValueStore.Factory stores, RandomGenerator random, LongSupplier cpuNanos) {
+  public NodeEnvironment(
+      Network network,
+      Disk disk,
+      Worker.Factory workers,
+      KeyValueStore.Factory stores,
+      RandomGenerator random,
+      LongSupplier cpuNanos) {
     this(network, disk, workers, stores, random, cpuNanos, () -> 0);
   }
 }

@@ -21,14 +21,14 @@ import io.verdict.server.security.AccessPolicy;
 import io.verdict.server.security.NodeAuthenticator;
 import java.io.IOException;
 import java.lang.management.CompilationMXBean;
-import java.util.function.LongSupplier;
-import java.util.concurrent.TimeUnit;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -92,7 +92,8 @@ public final class ServerProcess {
             faults == null ? workers : faults.wrapWorkers(workers),
             createStoreFactory(config, settings, disk.getRoot()),
             new SecureRandom(),
-            ServerProcess::getCpuNanos, createCompilationClock());
+            ServerProcess::getCpuNanos,
+            createCompilationClock());
     node = Node.startNode(config, components, environment, accessPolicy);
     if (authenticator != null) {
       var unused =

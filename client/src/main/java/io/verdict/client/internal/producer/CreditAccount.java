@@ -153,9 +153,13 @@ final class CreditAccount {
     long poolShareBytes = conditions.poolShareBytes;
     long maxCreditNanos = timing.getMaxCreditNanos();
     creditNanos = grantNanos + timing.getClientCreditNanos(conditions.roundTripNanos);
+    // A destination gets so few calls that it can be overloaded for a second without a refusal.
+    boolean wasOverloaded =
+        scope == Scope.DESTINATION && nowNanos < overloadEndNanos + maxCreditNanos;
     if (isOverloaded()) {
-      creditNanos = Math.min(creditNanos, timing.getOverloadedCreditNanos(conditions.roundTripNanos));
-    } else if (!conditions.hasExcessDemand && !conditions.isOverloaded) {
+      creditNanos =
+          Math.min(creditNanos, timing.getOverloadedCreditNanos(conditions.roundTripNanos));
+    } else if (!conditions.hasExcessDemand && !conditions.isOverloaded && !wasOverloaded) {
       creditNanos = Math.max(creditNanos, timing.getRecoveryCreditNanos());
     }
     creditNanos = Math.min(creditNanos, maxCreditNanos);
@@ -234,8 +238,12 @@ final class CreditAccount {
       hasRefused = false;
       markOverloaded(timing.getOverloadMemoryNanos());
     }
-    // A longer queue would refuse calls only after their serialization and their wait. A call that waits for one destination would also hold back all others.
-    double queueBytes = scope == Scope.DESTINATION ? 0 : getThroughput() * (double) timing.getOverloadWaitNanos(creditNanos) / 2;
+    // A longer queue would refuse calls only after their serialization and their wait. A call that
+    // waits for one destination would also hold back all others.
+    double queueBytes =
+        scope == Scope.DESTINATION
+            ? 0
+            : getThroughput() * (double) timing.getOverloadWaitNanos(creditNanos) / 2;
     availableBytes =
         isOverloaded()
             ? (long) Math.ceil(limitBytes + queueBytes - inFlightBytes - debtBytes) - waitingBytes

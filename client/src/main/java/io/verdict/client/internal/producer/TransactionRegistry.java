@@ -320,7 +320,9 @@ final class TransactionRegistry {
   }
 
   @Nullable RefusedException findQuorumRefusal(int shard) {
-    return clock.getMonotonicNanos() >= quorumExpiryNanos.get(shard) ? noQuorumRefusals[shard] : null;
+    return clock.getMonotonicNanos() >= quorumExpiryNanos.get(shard)
+        ? noQuorumRefusals[shard]
+        : null;
   }
 
   private synchronized @Nullable RefusedException findInFlightError() {
