@@ -178,12 +178,16 @@ public final class Replicator {
       currentLink.waitForCapacity(this);
       return false;
     }
-    List<LogEntry> entries = log.getCachedEntries(nextIndex, host.getConfig().maxMessageBytes());
+    // A returning zone's cached backlog would otherwise occupy its leaders' loops all at once.
+    List<LogEntry> entries =
+        nextIndex < log.getCommitIndex() && leader.isBacklogPaced(this, nextIndex)
+            ? List.of()
+            : log.getCachedEntries(nextIndex, host.getConfig().maxMessageBytes());
     if (!entries.isEmpty()) {
       sendAppend(entries, respondNow, leader.usesDiskReserve());
     } else if (hasCatchUpCapacity()) {
       reading = true;
-      host.getThrottle().submitRead(this::readFromDisk, replica, nodeId);
+      host.getThrottle().submitBacklogRead(this::readFromDisk, replica, nodeId);
     }
     return !entries.isEmpty();
   }
