@@ -378,13 +378,6 @@ public final class Leader implements Role {
     return replicator != null && replicator.isVoter() && !hasMajority(this::isCaughtUp);
   }
 
-  /** Returns whether the entries from {@code index} on are old, and no commit waits for them. */
-  boolean isBacklogPaced(Replicator replicator, long index) {
-    return GroupIds.isPartition(replica.getGroupId())
-        && index < settledIndex.getIndex(host.getNowNanos())
-        && !isQuorumWaitingFor(replicator.getNodeId());
-  }
-
   /** Returns whether the voters are the targets, and none lacks more than recent entries. */
   boolean isFullyReplicated() {
     return voter

@@ -178,16 +178,12 @@ public final class Replicator {
       currentLink.waitForCapacity(this);
       return false;
     }
-    // A returning zone's cached backlog would otherwise occupy its leaders' loops all at once.
-    List<LogEntry> entries =
-        nextIndex < log.getCommitIndex() && leader.isBacklogPaced(this, nextIndex)
-            ? List.of()
-            : log.getCachedEntries(nextIndex, host.getConfig().maxMessageBytes());
+    List<LogEntry> entries = log.getCachedEntries(nextIndex, host.getConfig().maxMessageBytes());
     if (!entries.isEmpty()) {
       sendAppend(entries, respondNow, leader.usesDiskReserve());
     } else if (hasCatchUpCapacity()) {
       reading = true;
-      host.getThrottle().submitBacklogRead(this::readFromDisk, replica, nodeId);
+      host.getThrottle().submitRead(this::readFromDisk, replica, nodeId);
     }
     return !entries.isEmpty();
   }

@@ -2,9 +2,6 @@ package io.verdict.server.raft.transfer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.List;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.raft.context.HostContext;
@@ -31,11 +28,6 @@ public final class CatchUpThrottle {
   private final long bytesPerSecond;
   private final ArrayDeque<QueuedRead> queue = new ArrayDeque<>();
 
-  /** The reads that wait in {@link #background}. */
-  private final Set<PacedRead> pacedReads = new LinkedHashSet<>();
-
-  private boolean isUrgencyCheckScheduled;
-
   /** Includes the completed reads whose successors are waiting for the rate limit. */
   private int runningCount;
 
@@ -47,8 +39,6 @@ public final class CatchUpThrottle {
     /** Starts the read, which must report its size in bytes to {@code onComplete} exactly once. */
     void start(IntConsumer onComplete);
   }
-
-  private record PacedRead(Read read, ReplicaContext replica, int nodeId) {}
 
   private record QueuedRead(Read read, BooleanSupplier isUrgent) {}
 
@@ -66,26 +56,14 @@ public final class CatchUpThrottle {
   public void submitRead(Read read, ReplicaContext replica, int nodeId) {
     if (GroupIds.isPartition(replica.getGroupId())
         && replica.getVoters().stream().noneMatch(voter -> voter.nodeId() == nodeId)) {
-      // No quorum waits for a new replica.
-      submitPacedRead(read, replica, nodeId);
+      submitRebuildRead(read, replica, nodeId);
     } else {
       queueRead(read, replica, nodeId);
     }
   }
 
-  /**
-   * Queues a read of old entries for a follower. Unless the quorum needs that follower, now or
-   * while the read waits, it yields to commits.
-   */
-  public void submitBacklogRead(Read read, ReplicaContext replica, int nodeId) {
-    if (GroupIds.isPartition(replica.getGroupId()) && !replica.isQuorumWaitingFor(nodeId)) {
-      submitPacedRead(read, replica, nodeId);
-    } else {
-      queueRead(read, replica, nodeId);
-    }
-  }
-
-  private void submitPacedRead(Read read, ReplicaContext replica, int nodeId) {
+  /** No quorum waits for a new replica, so its reads yield to commits. */
+  private void submitRebuildRead(Read read, ReplicaContext replica, int nodeId) {
     Read chargedRead =
         onComplete ->
             read.start(
@@ -93,38 +71,11 @@ public final class CatchUpThrottle {
                   background.chargeBytes(sizeBytes - ESTIMATED_READ_BYTES);
                   onComplete.accept(sizeBytes);
                 });
-    PacedRead paced = new PacedRead(read, replica, nodeId);
-    pacedReads.add(paced);
     background.submitTask(
         BackgroundQueue.Kind.REBUILD,
         /* rank= */ 0,
         ESTIMATED_READ_BYTES,
-        () -> {
-          if (pacedReads.remove(paced)) {
-            queueRead(chargedRead, replica, nodeId);
-          } else {
-            background.chargeBytes(-ESTIMATED_READ_BYTES);
-          }
-        });
-    scheduleUrgencyCheck();
-  }
-
-  private void scheduleUrgencyCheck() {
-    if (!isUrgencyCheckScheduled && !pacedReads.isEmpty()) {
-      isUrgencyCheckScheduled = true;
-      loop.schedule(HostContext.POLL_INTERVAL_NANOS, this::releaseUrgentReads);
-    }
-  }
-
-  private void releaseUrgentReads() {
-    isUrgencyCheckScheduled = false;
-    for (PacedRead paced : List.copyOf(pacedReads)) {
-      if (paced.replica.isQuorumWaitingFor(paced.nodeId)) {
-        pacedReads.remove(paced);
-        queueRead(paced.read, paced.replica, paced.nodeId);
-      }
-    }
-    scheduleUrgencyCheck();
+        () -> queueRead(chargedRead, replica, nodeId));
   }
 
   private void queueRead(Read read, ReplicaContext replica, int nodeId) {
