@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.metadata.Impairment.Cause;
@@ -38,6 +39,19 @@ class PartitionLeadershipTest {
     broker.getProcess().pauseFor(FAULT_DURATION);
     assertThat(load.measureLatencies(ofMillis(500)).getMaxMillis()).isLessThan(250);
     assertDemoted(broker, Cause.UNRESPONSIVE);
+  }
+
+  @Test
+  void declaresTwoPausedReplicasDownWithinHalfTheBrokerTimeout() {
+    List<SimulatedNode> paused = List.of(broker, findPeer(broker));
+
+    paused.forEach(node -> node.getProcess().pauseFor(FAULT_DURATION));
+    scenario.runFor(ofMillis(600));
+
+    assertThat(scenario.cluster.getMetadata().getBrokers())
+        .filteredOn(registration -> !registration.alive())
+        .extracting(BrokerMetadata::nodeId)
+        .containsExactlyInAnyOrder(paused.get(0).getNodeId(), paused.get(1).getNodeId());
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.verdict.server.controller;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Longs;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.BrokerHeartbeat;
 import io.verdict.protocol.message.Message;
@@ -261,8 +262,7 @@ final class BrokerLiveness {
     Status silentStatus = isPossiblyIsolated(nowNanos) ? Status.UNKNOWN : Status.DOWN;
     boolean changed = false;
     for (BrokerSession session : sessions.values()) {
-      // If only the link to this controller has failed, the heartbeats soon take another route.
-      long sessionTimeoutNanos = timeoutNanos + (session.isHeardByPeers ? minTimeoutNanos : 0);
+      long sessionTimeoutNanos = getTimeoutNanos(session, timeoutNanos);
       Status status =
           session.exited
               ? Status.DOWN
@@ -275,6 +275,20 @@ final class BrokerLiveness {
     if (changed) {
       changeListener.run();
     }
+  }
+
+  private long getTimeoutNanos(BrokerSession session, long timeoutNanos) {
+    if (session.isHeardByPeers) {
+      // Only the link to this controller may have failed, and the heartbeats soon take another route.
+      return timeoutNanos + minTimeoutNanos;
+    }
+    if (session.witnessedToleranceNanos < 0) {
+      return timeoutNanos;
+    }
+    // The other peer has failed too, or has just started. This controller is the second witness.
+    long explainedNanos =
+        Math.max(session.witnessedToleranceNanos, 2 * Math.max(maxGapNanos, previousMaxGapNanos));
+    return Longs.constrainToRange(explainedNanos, minTimeoutNanos / 2, timeoutNanos);
   }
 
   private boolean areMostBrokersSilent(long nowNanos, long silenceNanos) {

@@ -30,6 +30,9 @@ final class BrokerSession {
   long upSinceNanos;
   boolean isHeardByPeers;
 
+  /** While a single peer reports its silence, the silence that load explains; otherwise -1. */
+  long witnessedToleranceNanos = -1;
+
   /** Until when its disk counts as stalled. Disks that stall together are reported in turn. */
   long diskStallEndNanos;
 

@@ -87,6 +87,8 @@ final class ImpairmentDetector {
     for (BrokerSession session : sessions) {
       int nodeId = session.identity.nodeId();
       session.isHeardByPeers = table.isHeardByAllWitnesses(nodeId);
+      session.witnessedToleranceNanos =
+          table.isMissedByOneWitness(nodeId) ? table.getToleratedSilenceNanos(nodeId) : -1;
       Symptom symptom = findSymptom(session, table, nowNanos);
       provenLoad.recordNode(nodeId, table, symptom != null, nowNanos);
       BrokerHealthHistory record = session.service;

@@ -150,6 +150,12 @@ public final class HealthTable {
         && node.measurements.values().stream().noneMatch(PeerMeasurement::silent);
   }
 
+  /** Returns whether one witness reports a silence, which proves nothing without another source. */
+  public boolean isMissedByOneWitness(int nodeId) {
+    return getNode(nodeId).measurements.values().stream().filter(PeerMeasurement::silent).count()
+        == 1;
+  }
+
   /** Half of the witnesses suffice, since a stalled event loop may share groups with only some. */
   public @Nullable Symptom findSilence(int nodeId) {
     Map<Integer, PeerMeasurement> measurements = getNode(nodeId).measurements;
