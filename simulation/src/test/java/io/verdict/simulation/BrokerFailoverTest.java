@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.server.partition.Partition;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.ProposedAppointments;
 import io.verdict.protocol.message.GatewayMessage.ClientRequest;
@@ -140,7 +141,9 @@ class BrokerFailoverTest {
 
     startCheckout(Api.COMMIT_RECORDS, failedIndex, findPartitionIndex(6, 1), lateIndex);
 
-    assertThat(countHopsUntil(() -> recordCounts[lateIndex] == 2)).isLessThanOrEqualTo(13);
+    // The offsets are those of the setup's record, the aborted attempt and its retry.
+    Partition late = scenario.cluster.findLeader(lateGroupId).findPartition(lateGroupId);
+    assertThat(countHopsUntil(() -> late.getLastStableOffset() == 3)).isLessThanOrEqualTo(12);
   }
 
   @Test

@@ -266,6 +266,7 @@ final class LeaderSelector {
     boolean leaderIsLeaving = !NodeIds.contains(targetNodeIds, partition.leaderId());
     if (!leaderIsLeaving
         && (!isReturnDue
+            || wouldOverloadPreferred(partition.leaderId(), preferredId)
             || clock.getActiveNanos() < states.getState(partition).earliestReturnNanos)) {
       return null;
     }
@@ -289,6 +290,15 @@ final class LeaderSelector {
       }
     }
     return null;
+  }
+
+  /** A preferred broker that also leads for a failed peer may have more than its share already. */
+  private boolean wouldOverloadPreferred(int leaderId, int preferredId) {
+    long weight = leaderWeights.get(preferredId);
+    return weight >= preferredWeights.get(preferredId)
+        && weight > leaderWeights.get(leaderId)
+        && rackPreference.getPriority(metadata, preferredId)
+            == rackPreference.getPriority(metadata, leaderId);
   }
 
   /** The batches grow, so that few requests wait while a restarted broker links its code. */

@@ -119,6 +119,24 @@ class FailoverTest {
   }
 
   @Test
+  void returnsNoLeadershipToABrokerThatLeadsMoreThanItsPeerAfterAFailover() {
+    ControllerCluster cluster = new ControllerCluster(1, 3).createTopic(60);
+    cluster.simulator.runFor(ofSeconds(5));
+    cluster.getNode(BROKER_ID).process.pauseFor(ofMillis(500));
+    cluster.runUntil(() -> hasFailedOver(cluster));
+    cluster.runUntil(() -> cluster.countLeaderships(BROKER_ID) > 0);
+
+    cluster.getNode(BROKER_ID + 1).process.kill();
+    cluster.simulator.runFor(ofSeconds(20));
+    assertThat(cluster.countLeaderships(BROKER_ID)).isBetween(29L, 31L);
+
+    cluster.startNode(BROKER_ID + 1);
+    cluster.simulator.runFor(ofSeconds(60));
+    assertThat(cluster.getMetadata().getPartitions())
+        .allMatch(partition -> partition.leaderId() == partition.targetNodeIds()[0]);
+  }
+
+  @Test
   void loadsRestartedBrokerGraduallyWhenItsPeerFails() {
     ControllerCluster cluster = new ControllerCluster(1, 3).createTopic(60);
     cluster.getNode(BROKER_ID).process.kill();
