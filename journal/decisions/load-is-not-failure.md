@@ -47,7 +47,16 @@ Both runs were overloaded from their ramp on, which was too steep, so they say n
 - A node whose CPU is slower looks busy, and keeps its leaderships. So does a node that has a real fault just after its load has risen above all recent ones.
 - A node of release 0.3 reports no load, so during a rolling upgrade it never counts as busy.
 
+## Later changes
+
+- **The limits per minute are back for slowness and packet loss:** a third of a loaded cluster, and a wait of 6 s after two other racks. Their removal had only been needed for silence.
+  `TrafficBalancingTest` has its two cases again, unchanged. Its case of a hot leader now charges CPU, since reported traffic no longer excuses a delay.
+- **A controller is the second witness.** Two silent replicas leave one peer, so both stayed alive for the whole broker timeout. With one peer's report, half of that timeout now suffices, unless pauses or queues explain it.
+  In `StormModel` with 15 brokers, the longest checkout on healthy partitions fell from 810 to 309 ms, and under jitter from 1,233 to 728 ms (one seed each). Two kills cost nothing before or after.
+- **No leadership returns to a broker that already leads its share, and more than its peer.** On 81 machines, a batch of returns gave a slow broker 12 more partitions 2 s after a failover had given it 41.
+
 ## Not built
 
 The probes are still per pair of event loops, and `NodeLink`, the brokers' heartbeats and the gateways' polls are separate, so an idle cluster sends as many messages as before.
 Only a loop with producers sends fewer, because the answers to its polls replace its pings to the controllers.
+One probe per pair of nodes would save at most 80 of a loaded two-loop broker's 9,300 packets per second (*estimate*), and would not find a stalled loop.

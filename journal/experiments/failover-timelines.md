@@ -41,3 +41,42 @@ The longest checkouts took 2,933, 7,176 and 2,130 ms at af727b55, and 2,998, 1,8
 | `handover`, 40 s | The last answer came 3.1 s after the stall, with 9.7 million refusals and 4,341 failed checkouts. Three brokers were demoted although they answered, and one as silent. |
 
 Both passed their history check. Whether the slow draining of the backlog came from the host or from the credits is unknown.
+
+## After the early fence and the withdrawn attempts
+
+**A pause in the storm,** on real processes with 9 brokers at 1,200/s, in ms after the injection. Each cell is the range of three faults.
+
+| Step | Sequential hops | Done after |
+|---|---|---|
+| Both peers report the silence | | 171 to 221 |
+| The metadata leader proposes the successors; [the shards abort](../decisions/withdrawn-attempts.md) what waits | 1 | 189 to 270 |
+| The successors have [fenced](../decisions/appointed-leaders.md#fencing-before-the-appointment-commits), and have the committed appointment | 3 | 310 to 458 |
+| They serve | 2 | 414 to 554 |
+| The Java consumers fetch from them | 2 to 3 | 515 to 732 |
+
+A resent write then needs six more hops and a fetch. With a hop of 40 ms, the floor of this design is about 190 + 13 × 40 = 710 ms after the fault for a checkout that needs the broker, and 190 + 5 × 40 = 390 ms for the others.
+An fsync stall on either remaining disk adds up to 300 ms to about a quarter of the failovers. No protocol avoids that while two of three replicas must sync.
+
+**Without the storm,** with 5 controllers, 6 brokers and the load on 4 cores, at 1,000/s. The longest checkouts of one run, in ms:
+
+| Consumer | First kill | First pause | Later pause | Later kill | Silent site | A site loses power |
+|---|---|---|---|---|---|---|
+| Java | 725 | 514 | 389 | 216 | 614 | 541 |
+| librdkafka 2.14, three consumers | 737 to 990 | 582 to 779 | 621 to 737 | 668 to 732 | 741 to 782 | 857 to 943 |
+
+- A process's first failover is slower, because each broker loads about 50 classes and interprets that code. The warm-up contains no failover.
+- librdkafka pauses a partition for 500 ms after the error that prompts its refresh. It used to get a second one when a paused broker was declared down, and then took 770 to 1,740 ms after a silent site.
+  By its source it might accept a leader hint for a partition that it did not request, which would avoid the error. That was not tried, since the protocol does not allow it.
+- In 32 simulated isolations, four of 192 Java consumers waited until the end. All their leaders were in the silent rack, after earlier failovers. No other broker has a connection to such a consumer.
+  A new topic's leaders now alternate between the racks without a period, so that no range or round-robin assignment starts like that.
+
+## A returning zone
+
+A site with one controller and two of six brokers was cut off for 13 s, three times per run, at 3,500/s. The returning nodes had a core of their own. The calm p99 was 13 to 30 ms.
+
+| A voter's catch-up | Worst second's p99 at each return, ms |
+|---|---|
+| Not paced | 146, 30, 90 |
+| Paced by `BackgroundQueue`, unless the quorum needs it (the commit "Pace a returning voter's catch-up like a rebuild") | 111, 35, 28 |
+
+With all nodes on the same cores, one return each had 342 and 264 ms, so most of that disturbance is the returning nodes' own CPU. The pacing was not kept: the first return then disturbed for 8 s instead of 4, and on a busy loop it lengthens the time in which a further failure costs the quorum.

@@ -10,5 +10,8 @@ failed with `Replicas diverged`: a later leader replaced an entry that had been 
 
 **Not tried:** serving reads up to a commit index that is stored on disk. The stored index lags, so it would not release the readers of the newest transactions, and writers would wait as before.
 
+**What a fix for writers needs.** The lagging voter would have to store new entries behind a gap, and fill that gap later. It must meanwhile neither lead nor serve an appointee, since it lacks committed records.
+Segments, checkpoints, retention and `verdict recover` all assume a log without gaps, so this was not built. An acknowledgement without the entries would break the promise of a majority's fsync.
+
 **Test.** `SlowRecoveryTest.unblocksReadersInTimeDuringARebuildWithALargeBacklog`, expected to fail, limits the transfer rate. It also restarts the leader:
 one that kept its term advanced its last stable offset at the timeout, without the lagging voter.
