@@ -70,6 +70,10 @@ An fsync stall on either remaining disk adds up to 300 ms to about a quarter of 
 - In 32 simulated isolations, four of 192 Java consumers waited until the end. All their leaders were in the silent rack, after earlier failovers. No other broker has a connection to such a consumer.
   A new topic's leaders now alternate between the racks without a period, so that no range or round-robin assignment starts like that.
 
+**The outdated answer after a kill** is confirmed. With 30 simulated brokers, commits took about 25 ms and deliveries up to 396 ms, because the consumer's first refresh reached a broker that had no connection to the killed one.
+Such a refresh, which no recent change explains, now waits for the next change or 100 ms. Over eight kills, the mean of the longest checkouts fell from 111 to 54 ms. Over four kills that each followed a pause by 3 s, it was 196 ms before and 212 ms after; that was not traced.
+The price is that an unexplained refresh without a failure delays one connection's next fetch by 100 ms. A consumer that loses its bootstrap connection too still backs off by itself.
+
 ## A returning zone
 
 A site with one controller and two of six brokers was cut off for 13 s, three times per run, at 3,500/s. The returning nodes had a core of their own. The calm p99 was 13 to 30 ms.

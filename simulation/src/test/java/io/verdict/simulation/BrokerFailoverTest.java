@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.verdict.server.partition.Partition;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.ProposedAppointments;
 import io.verdict.protocol.message.GatewayMessage.ClientRequest;
@@ -12,6 +11,7 @@ import io.verdict.protocol.message.GatewayMessage.Forward;
 import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.server.partition.Partition;
 import io.verdict.simulation.CheckoutAttempt.Script;
 import io.verdict.simulation.CheckoutAttempt.Target;
 import io.verdict.testkit.history.Event.Api;

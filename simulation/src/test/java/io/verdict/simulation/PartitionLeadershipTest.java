@@ -5,8 +5,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.metadata.Impairment.Cause;
 import io.verdict.protocol.metadata.PartitionMetadata;

@@ -69,6 +69,33 @@ class StockConsumerFailoverTest {
     }
   }
 
+  /** An outdated answer would make a consumer back off for at least 100 ms. */
+  @Test
+  void refreshesOnceAfterAKillThatMostBrokersDoNotNotice() {
+    String topic = Topics.PERMANENT.get(0);
+    SimulatedProducer producer = scenario.openProducer();
+    scenario.network.setDelay(ofMillis(2), ofMillis(2));
+    scenario.runFor(ofSeconds(2));
+
+    scenario
+        .cluster
+        .findLeader(scenario.cluster.getMetadata().getTopic(topic).groupIds()[0])
+        .killProcess();
+    scenario.startCheckout(
+        producer,
+        new CheckoutAttempt.Script(
+            Event.Api.TRANSACTION,
+            Event.Intent.COMMIT,
+            List.of(new CheckoutAttempt.Target(topic, 0)),
+            0,
+            Duration.ZERO));
+    scenario.runFor(ofMillis(80));
+
+    // A consumer that bootstrapped from that broker loses two connections, and backs off by itself.
+    assertThat(IntStream.of(recordCounts).filter(count -> count == PARTITION_COUNT))
+        .hasSizeLessThanOrEqualTo(CONSUMER_COUNT / 4);
+  }
+
   @Test
   void asksNoSilentBrokerThatItHasLeftEarlier() {
     rack.get(0).getProcess().pauseFor(ofSeconds(2));

@@ -41,6 +41,11 @@ public record NodeTiming(Timing timing) {
     return timing.getRoundTripNanos() / 20;
   }
 
+  /** Returns how long a consumer's unexplained refresh waits: from a broker's exit to its entry. */
+  public long getRefreshHoldNanos() {
+    return timing.getRoundTripNanos();
+  }
+
   /** Returns how long a broker waits for the close that follows an abandoned Kafka request. */
   public long getCloseWaitNanos() {
     return timing.getDurableResponseNanos();

@@ -279,7 +279,8 @@ final class BrokerLiveness {
 
   private long getTimeoutNanos(BrokerSession session, long timeoutNanos) {
     if (session.isHeardByPeers) {
-      // Only the link to this controller may have failed, and the heartbeats soon take another route.
+      // Only the link to this controller may have failed, and the heartbeats soon take another
+      // route.
       return timeoutNanos + minTimeoutNanos;
     }
     if (session.witnessedToleranceNanos < 0) {

@@ -13,9 +13,11 @@ import io.verdict.server.runtime.LoopContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -28,6 +30,11 @@ import java.util.function.BooleanSupplier;
 public final class FailoverQueue implements ClusterView.Listener {
   /** Any one answer shows that a rack is up, and a single broker may have failed too. */
   private static final int PINGS_PER_RACK = 3;
+
+  /**
+   * The Java client's default {@code retry.backoff.max.ms}, by which a refresh follows its cause.
+   */
+  private static final long MAX_CLIENT_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A failure that the metadata may not show yet. */
   private record Suspicion(long deadlineNanos, BooleanSupplier isUnresolved) {}
@@ -43,6 +50,10 @@ public final class FailoverQueue implements ClusterView.Listener {
   /** At most one per connection, and one of the notifier. */
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
 
+  /** The tasks that wait for the next change of a partition, or for their timeout. */
+  private final Set<Runnable> heldRefreshes = new LinkedHashSet<>();
+
+  private long explainedUntilNanos = Long.MIN_VALUE;
   private List<BrokerMetadata> servingBrokers = List.of();
   private boolean isPollScheduled;
 
@@ -56,6 +67,26 @@ public final class FailoverQueue implements ClusterView.Listener {
   public void runAfterFailover(Runnable task) {
     tasks.add(task);
     runTasksIfResolved();
+  }
+
+  /**
+   * As {@link #runAfterFailover}, for a Java consumer's refresh. If no recent change explains it,
+   * the consumer has probably lost its connection to a broker that this node has none to.
+   */
+  public void runRefresh(RefreshHold hold, Runnable task) {
+    long nowNanos = loop.getActiveNanos();
+    if (nowNanos < explainedUntilNanos || !hold.tryAcquire(nowNanos)) {
+      runAfterFailover(task);
+      return;
+    }
+    heldRefreshes.add(task);
+    loop.schedule(
+        getTiming().getRefreshHoldNanos(),
+        () -> {
+          if (heldRefreshes.remove(task)) {
+            runAfterFailover(task);
+          }
+        });
   }
 
   /** The broker's clients lose their connections at the same time, and ask at once. */
@@ -86,6 +117,11 @@ public final class FailoverQueue implements ClusterView.Listener {
         .filter(Objects::nonNull)
         .distinct()
         .forEach(this::probeRack);
+    if (changedGroupIds.length > 0) {
+      explainedUntilNanos = loop.getActiveNanos() + MAX_CLIENT_BACKOFF_NANOS;
+      tasks.addAll(heldRefreshes);
+      heldRefreshes.clear();
+    }
     runTasksIfResolved();
   }
 

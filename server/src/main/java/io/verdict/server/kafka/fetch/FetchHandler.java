@@ -1,6 +1,7 @@
 package io.verdict.server.kafka.fetch;
 
 import io.verdict.server.kafka.common.FailoverQueue;
+import io.verdict.server.kafka.common.RefreshHold;
 import io.verdict.server.kafka.connection.ApiHandler;
 import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaLoop;
@@ -56,6 +57,7 @@ final class FetchHandler implements ApiHandler<FetchRequestData> {
       }
     }
     if (isFull) {
+      RefreshHold.getAttached(request.getConnection()).recordFetch();
       session.resetSession(
           epoch == FetchMetadata.INITIAL_EPOCH
               ? loop.getEventLoop().getRandom().nextInt(1, Integer.MAX_VALUE)

@@ -13,6 +13,7 @@ import io.verdict.protocol.security.ResourceType;
 import io.verdict.server.kafka.common.FailoverQueue;
 import io.verdict.server.kafka.common.KafkaTables;
 import io.verdict.server.kafka.common.KafkaTypes;
+import io.verdict.server.kafka.common.RefreshHold;
 import io.verdict.server.kafka.connection.ApiHandler;
 import io.verdict.server.kafka.connection.AuthorizedOperations;
 import io.verdict.server.kafka.connection.KafkaConnection;
@@ -52,10 +53,16 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
 
   @Override
   public void handleRequest(KafkaRequest request, MetadataRequestData data) {
-    failovers.runAfterFailover(
+    Runnable task =
         () ->
             Reachability.answerRequest(
-                loop, request, reachability -> sendResponse(request, data, reachability)));
+                loop, request, reachability -> sendResponse(request, data, reachability));
+    // A missing topic explains a refresh too.
+    if (request.getConnection().isJavaClient() && isCacheable(data)) {
+      failovers.runRefresh(RefreshHold.getAttached(request.getConnection()), task);
+    } else {
+      failovers.runAfterFailover(task);
+    }
   }
 
   private void sendResponse(
