@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 
 /**
  * Holds what Kafka clients are told about leaders while the metadata probably lacks a failure.
@@ -73,9 +74,9 @@ public final class FailoverQueue implements ClusterView.Listener {
    * As {@link #runAfterFailover}, for a Java consumer's refresh. If no recent change explains it,
    * the consumer has probably lost its connection to a broker that this node has none to.
    */
-  public void runRefresh(RefreshHold hold, Runnable task) {
+  public void runRefresh(LongPredicate tryAcquireHold, Runnable task) {
     long nowNanos = loop.getActiveNanos();
-    if (nowNanos < explainedUntilNanos || !hold.tryAcquire(nowNanos)) {
+    if (nowNanos < explainedUntilNanos || !tryAcquireHold.test(nowNanos)) {
       runAfterFailover(task);
       return;
     }

@@ -1,12 +1,12 @@
 package io.verdict.server.kafka.fetch;
 
 import io.verdict.server.kafka.common.FailoverQueue;
-import io.verdict.server.kafka.common.RefreshHold;
 import io.verdict.server.kafka.connection.ApiHandler;
 import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.PartitionKey;
+import io.verdict.server.kafka.connection.RefreshHold;
 import io.verdict.server.kafka.proxy.ProxyForwarder;
 import java.util.HashSet;
 import java.util.Set;

@@ -13,13 +13,13 @@ import io.verdict.protocol.security.ResourceType;
 import io.verdict.server.kafka.common.FailoverQueue;
 import io.verdict.server.kafka.common.KafkaTables;
 import io.verdict.server.kafka.common.KafkaTypes;
-import io.verdict.server.kafka.common.RefreshHold;
 import io.verdict.server.kafka.connection.ApiHandler;
 import io.verdict.server.kafka.connection.AuthorizedOperations;
 import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.PartitionKey;
+import io.verdict.server.kafka.connection.RefreshHold;
 import io.verdict.server.kafka.proxy.ProxySelector;
 import java.util.HashSet;
 import java.util.Objects;
@@ -59,7 +59,7 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
                 loop, request, reachability -> sendResponse(request, data, reachability));
     // A missing topic explains a refresh too.
     if (request.getConnection().isJavaClient() && isCacheable(data)) {
-      failovers.runRefresh(RefreshHold.getAttached(request.getConnection()), task);
+      failovers.runRefresh(RefreshHold.getAttached(request.getConnection())::tryAcquire, task);
     } else {
       failovers.runAfterFailover(task);
     }

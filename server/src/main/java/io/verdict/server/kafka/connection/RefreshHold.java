@@ -1,7 +1,5 @@
-package io.verdict.server.kafka.common;
+package io.verdict.server.kafka.connection;
 
-import io.verdict.server.kafka.connection.ConnectionAttachment;
-import io.verdict.server.kafka.connection.KafkaConnection;
 import java.util.concurrent.TimeUnit;
 
 /** Limits which metadata requests of one connection may wait for a possible failover. */
@@ -20,7 +18,7 @@ public final class RefreshHold implements ConnectionAttachment {
     hasFetched = true;
   }
 
-  boolean tryAcquire(long nowNanos) {
+  public boolean tryAcquire(long nowNanos) {
     if (!hasFetched || nowNanos < nextHoldNanos) {
       return false;
     }
