@@ -189,7 +189,7 @@ class CongestionTest extends SimulatedClientFixture {
   }
 
   @Test
-  void refusesWaitingCallsAsSoonAsTheQuorumLeaseEnds() {
+  void refusesAtOnceWithoutAQuorumWhileEarlierCallsWaitForCredit() {
     cluster.poolShareBytes = POOL_SHARE_BYTES;
     runForMillis(1_000);
     cluster.holdFilter = CommitTransaction.class::isInstance;
@@ -198,12 +198,11 @@ class CongestionTest extends SimulatedClientFixture {
     CompletableFuture<Outcome> waitingCall = startKeyedCalls(producer, "stall", 1_000).get(999);
     runForMillis(2_400);
 
-    for (var call : List.of(waitingCall, startKeyedCalls(producer, "new", 1).get(0))) {
-      assertThat(call.getNow(null))
-          .matches(CongestionTest::isRefusal)
-          .extracting(outcome -> ((Unknown) outcome).reason())
-          .isEqualTo(Unknown.Reason.NO_QUORUM);
-    }
+    assertThat(waitingCall).isNotDone();
+    assertThat(startKeyedCalls(producer, "new", 1).get(0).getNow(null))
+        .matches(CongestionTest::isRefusal)
+        .extracting(outcome -> ((Unknown) outcome).reason())
+        .isEqualTo(Unknown.Reason.NO_QUORUM);
   }
 
   @Test

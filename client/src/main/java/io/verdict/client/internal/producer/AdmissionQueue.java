@@ -125,11 +125,6 @@ public final class AdmissionQueue {
     if (call.isDone()) {
       return true;
     }
-    RefusedException quorumRefusal = call.registry.findQuorumRefusal(call.shard);
-    if (quorumRefusal != null) {
-      call.refuseCall(quorumRefusal);
-      return true;
-    }
     List<SerializedRecord> records = call.getRecords();
     CreditAccount shortage = credits.findShortage(call.shard, records);
     if (shortage == null) {

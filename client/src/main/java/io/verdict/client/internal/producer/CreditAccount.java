@@ -170,7 +170,7 @@ final class CreditAccount {
       // In a general overload the total account limits the sum, so a destination may fluctuate.
       long shareNanos = conditions.isOverloaded ? 2 * creditNanos : creditNanos;
       // A loaded destination is one of several that divide the pool share.
-      limitBytes = getThroughput() * shareNanos + poolBytes * creditNanos / maxCreditNanos;
+      limitBytes = getThroughput() * shareNanos + poolBytes * poolNanos / maxCreditNanos;
     } else {
       double headroomNanos =
           conditions.hasExcessDemand && !conditions.isOverloaded

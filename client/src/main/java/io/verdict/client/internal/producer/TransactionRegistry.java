@@ -127,7 +127,7 @@ final class TransactionRegistry {
     waitingCallCount++;
   }
 
-  /** A first attempt was admitted with its call, so a close does not refuse it. */
+  /** A first attempt was admitted with its call, so neither a close nor an outage refuses it. */
   synchronized TransactionState beginAttempt(KeyedCommitCall call) {
     if (!endWait(call)) {
       throwIfRefused(findAvailabilityError(call.shard));
@@ -315,14 +315,10 @@ final class TransactionRegistry {
     if (fenced) {
       return FENCED_REFUSAL;
     }
-    RefusedException refusal = findQuorumRefusal(shard);
-    return refusal == null && diskFullFlags.get(shard) != 0 ? diskFullRefusals[shard] : refusal;
-  }
-
-  @Nullable RefusedException findQuorumRefusal(int shard) {
-    return clock.getMonotonicNanos() >= quorumExpiryNanos.get(shard)
-        ? noQuorumRefusals[shard]
-        : null;
+    if (clock.getMonotonicNanos() >= quorumExpiryNanos.get(shard)) {
+      return noQuorumRefusals[shard];
+    }
+    return diskFullFlags.get(shard) != 0 ? diskFullRefusals[shard] : null;
   }
 
   private synchronized @Nullable RefusedException findInFlightError() {
