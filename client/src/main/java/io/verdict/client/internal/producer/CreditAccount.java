@@ -152,25 +152,31 @@ final class CreditAccount {
     CreditTiming timing = conditions.timing;
     long poolShareBytes = conditions.poolShareBytes;
     long maxCreditNanos = timing.getMaxCreditNanos();
-    creditNanos = grantNanos + timing.getClientCreditNanos(conditions.roundTripNanos);
+    long loadedNanos =
+        Math.min(
+            grantNanos + timing.getClientCreditNanos(conditions.roundTripNanos),
+            isOverloaded()
+                ? timing.getOverloadedCreditNanos(conditions.roundTripNanos)
+                : maxCreditNanos);
     // A destination gets so few calls that it can be overloaded for a second without a refusal.
-    boolean wasOverloaded =
-        scope == Scope.DESTINATION && nowNanos < overloadEndNanos + maxCreditNanos;
-    if (isOverloaded()) {
-      creditNanos =
-          Math.min(creditNanos, timing.getOverloadedCreditNanos(conditions.roundTripNanos));
-    } else if (!conditions.hasExcessDemand && !conditions.isOverloaded && !wasOverloaded) {
-      creditNanos = Math.max(creditNanos, timing.getRecoveryCreditNanos());
-    }
-    creditNanos = Math.min(creditNanos, maxCreditNanos);
+    long memoryNanos = scope == Scope.DESTINATION ? maxCreditNanos : 0;
+    boolean hasUnchangedDemand =
+        !conditions.hasExcessDemand
+            && !conditions.isOverloaded
+            && nowNanos >= overloadEndNanos + memoryNanos;
+    creditNanos = Math.max(loadedNanos, hasUnchangedDemand ? timing.getRecoveryCreditNanos() : 0);
     isReduced = creditNanos < timing.getRecoveryCreditNanos();
-    double poolNanos = (double) Math.min(grantNanos, creditNanos);
-    double poolBytes = poolShareBytes * poolNanos / POOL_NANOS;
+
+    double earnedBytes = getThroughput() * (double) loadedNanos;
+    double poolBytes = (double) poolShareBytes * (double) loadedNanos / POOL_NANOS;
+    double recoveryBytes = lastingThroughput * (double) creditNanos;
     if (scope == Scope.DESTINATION) {
       // In a general overload the total account limits the sum, so a destination may fluctuate.
-      long shareNanos = conditions.isOverloaded ? 2 * creditNanos : creditNanos;
+      int factor = conditions.isOverloaded ? 2 : 1;
       // A loaded destination is one of several that divide the pool share.
-      limitBytes = getThroughput() * shareNanos + poolBytes * poolNanos / maxCreditNanos;
+      limitBytes =
+          Math.max(factor * earnedBytes, recoveryBytes)
+              + poolBytes * (double) loadedNanos / (double) maxCreditNanos;
     } else {
       double headroomNanos =
           conditions.hasExcessDemand && !conditions.isOverloaded
@@ -179,7 +185,7 @@ final class CreditAccount {
       limitBytes =
           Math.min(
               meanInFlightBytes + getThroughput() * headroomNanos + poolShareBytes,
-              Math.max(getThroughput() * creditNanos, getThroughput() * poolNanos + poolBytes));
+              Math.max(earnedBytes + poolBytes, recoveryBytes));
     }
     // A share among 10,000 producers is so small that the pause would last for minutes.
     boolean hasPaused =
