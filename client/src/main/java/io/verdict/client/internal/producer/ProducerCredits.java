@@ -206,9 +206,10 @@ public final class ProducerCredits {
 
   /** Records that a call got no credit from {@code account}. */
   void markOverloaded(CreditAccount account) {
-    // A surge, or a queue that no node has reported, may affect all calls.
+    // A queue that no node has reported, or a load on most nodes, may affect all calls.
     boolean isReported = account.getGrantNanos() < conditions.timing.getRecoveryCreditNanos();
-    if (account != total && (!isReported || conditions.hasExcessDemand) && !account.isStalled()) {
+    boolean isGeneral = total.getGrantNanos() < conditions.timing.getMaxCreditNanos();
+    if (account != total && (!isReported || isGeneral) && !account.isStalled()) {
       markOverloaded(total);
     }
     account.markOverloaded(conditions.timing.getOverloadMemoryNanos());
