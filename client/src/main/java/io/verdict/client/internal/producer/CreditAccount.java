@@ -158,12 +158,8 @@ final class CreditAccount {
             isOverloaded()
                 ? timing.getOverloadedCreditNanos(conditions.roundTripNanos)
                 : maxCreditNanos);
-    // A destination gets so few calls that it can be overloaded for a second without a refusal.
-    long memoryNanos = scope == Scope.DESTINATION ? maxCreditNanos : 0;
     boolean hasUnchangedDemand =
-        !conditions.hasExcessDemand
-            && !conditions.isOverloaded
-            && nowNanos >= overloadEndNanos + memoryNanos;
+        !conditions.hasExcessDemand && !conditions.isOverloaded && !isOverloaded();
     creditNanos = Math.max(loadedNanos, hasUnchangedDemand ? timing.getRecoveryCreditNanos() : 0);
     isReduced = creditNanos < timing.getRecoveryCreditNanos();
 
@@ -235,7 +231,8 @@ final class CreditAccount {
   }
 
   void markOverloaded(long memoryNanos) {
-    overloadEndNanos = updateNanos + memoryNanos;
+    // A destination gets so few calls that its refusals have longer gaps.
+    overloadEndNanos = updateNanos + (scope == Scope.DESTINATION ? 2 : 1) * memoryNanos;
   }
 
   /** Tells application threads what is left after {@code waitingBytes}. */
