@@ -18,6 +18,7 @@ final class LoadCriteria {
   private static final double MIN_GOODPUT_FRACTION = 0.9;
   private static final long MAX_OVERLOAD_COMMIT_NANOS = 500_000_000;
   private static final long MAX_STEADY_CHECKOUT_NANOS = 1_000_000_000;
+  private static final long MAX_PROBE_NANOS = 1_000_000_000;
 
   /** A checkout p99 below this is normal, however low the steady phase's was. */
   private static final long MIN_RECOVERED_CHECKOUT_NANOS = 200_000_000;
@@ -71,6 +72,10 @@ final class LoadCriteria {
     switch (kind) {
       case PEAK -> checkPeak(range);
       case STEADY -> checkSteadyLoad(range);
+      case LOOKUPS -> {
+        checkSteadyLoad(range);
+        checkProbes(range);
+      }
       case OVERLOAD -> checkOverload(range);
       case STORM, FAILURES -> checkFaults(range);
       case RECOVERY ->
@@ -117,6 +122,19 @@ final class LoadCriteria {
     }
     checkUnknownOutcomes(range);
     checkElections(range);
+    checkProbes(range);
+  }
+
+  private void checkProbes(List<Interval> range) {
+    long resolutionNanos = computePercentile(range, second -> second.resolutionLatencies, 100);
+    long lookupNanos = computePercentile(range, second -> second.lookupLatencies, 100);
+    if (Math.max(resolutionNanos, lookupNanos) > MAX_PROBE_NANOS) {
+      addFailure(
+          Criterion.STARVATION,
+          "the longest resolution took %s and the longest lookup %s; the limit is 1000 ms",
+          formatLatency(resolutionNanos),
+          formatLatency(lookupNanos));
+    }
   }
 
   private void checkFaults(List<Interval> range) {

@@ -31,7 +31,7 @@ final class LoadFaults {
         startStorm(duration);
         schedulePauses(phase.seconds());
       }
-      case RAMP, PEAK, STEADY, OVERLOAD, RECOVERY -> {}
+      case RAMP, PEAK, STEADY, OVERLOAD, LOOKUPS, RECOVERY -> {}
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one seed of a {@link LoadPlan}: founds a cluster, runs the phases, lets the cluster finish
@@ -47,6 +48,9 @@ final class LoadSimulation {
   private final LoadStatistics statistics;
   private final LoadFaults faults;
   private final List<Failure> failures = new ArrayList<>();
+
+  /** Null unless the plan has probes or a phase of lookups. */
+  private @Nullable LoadQueries queries;
 
   // In simulated checkouts per second.
   private double peakRate;
@@ -80,6 +84,10 @@ final class LoadSimulation {
   private void runLoad() {
     startCluster();
     LoadWorkload workload = new LoadWorkload(context, cluster, plan, statistics);
+    if (plan.options().contains(LoadPlan.Option.QUERY_PROBES)
+        || plan.phases().stream().anyMatch(phase -> phase.kind() == Phase.Kind.LOOKUPS)) {
+      queries = new LoadQueries(context, cluster, statistics);
+    }
     KafkaReader reader = startReader(workload);
     context.waitUntil("the producers are open", STARTUP_TIMEOUT, workload::areProducersOpen);
     context.simulator.runFor(FETCH_SESSION_DELAY);
@@ -97,10 +105,16 @@ final class LoadSimulation {
     }
 
     workload.stopArrivals();
+    if (queries != null) {
+      queries.stopQueries();
+    }
     context.simulator.tryRunUntil(workload::isIdle, GRACE_PERIOD);
     workload.stopRetries();
     forEachNode(ProcessResources::resetScale);
-    context.waitUntil("every call has returned", DRAIN_TIMEOUT, workload::isIdle);
+    context.waitUntil(
+        "every call has returned",
+        DRAIN_TIMEOUT,
+        () -> workload.isIdle() && (queries == null || queries.isIdle()));
     context.waitUntil(
         "the reader reaches the end", DRAIN_TIMEOUT, () -> reader.hasReachedEnd(cluster));
     workload.reportCheckouts();
@@ -185,7 +199,11 @@ final class LoadSimulation {
   private void startPhase(Phase phase, LoadWorkload workload) {
     double startRate = previousRate;
     double rate = phase.isRelativeToPeak() ? phase.rate() * peakRate : phase.rate() / plan.scale();
-    previousRate = rate;
+    boolean isLookupRate = phase.kind() == Phase.Kind.LOOKUPS;
+    previousRate = isLookupRate ? startRate : rate;
+    if (queries != null) {
+      queries.setLookupRate(isLookupRate ? rate : 0);
+    }
     long startNanos = context.getNowNanos();
     switch (phase.kind()) {
       case PEAK -> workload.startClosedLoop();
@@ -195,6 +213,7 @@ final class LoadSimulation {
                 double progress = (context.getNowNanos() - startNanos) / 1e9 / phase.seconds();
                 return startRate + (rate - startRate) * progress;
               });
+      case LOOKUPS -> workload.startOpenLoop(() -> startRate);
       case STEADY, OVERLOAD, STALL, STORM, FAILURES, RECOVERY -> workload.startOpenLoop(() -> rate);
     }
     faults.startPhase(phase);

@@ -21,6 +21,11 @@ final class LoadStatistics {
   static final class Interval {
     final LongArrayList commitLatencies = new LongArrayList();
     final LongArrayList checkoutLatencies = new LongArrayList();
+
+    // The probes that started in this second.
+    final LongArrayList resolutionLatencies = new LongArrayList();
+    final LongArrayList lookupLatencies = new LongArrayList();
+
     Phase.Kind phase = Phase.Kind.RAMP;
     long arrivalCount;
     long refusedCount;
@@ -69,6 +74,10 @@ final class LoadStatistics {
   /** Returns the seconds that have ended. */
   List<Interval> getIntervals() {
     return intervals;
+  }
+
+  Interval getCurrentInterval() {
+    return current;
   }
 
   void startFirstInterval() {

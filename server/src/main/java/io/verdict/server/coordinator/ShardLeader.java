@@ -48,7 +48,9 @@ record ShardLeader(
 
     LeaderLog log =
         new LeaderLog(replica, context, config, state, logTimeMillis, store.memory.requests());
-    KeyManager keys = new KeyManager(state, store, log, config, context.cluster().getMetadata());
+    KeyManager keys =
+        new KeyManager(
+            state, store, log, config, context.cluster().getMetadata(), context.memory());
     EpochPropagator propagator = new EpochPropagator(state, log, context.cluster(), context.loop());
     DecisionResponder responder =
         new DecisionResponder(state, store, brokers, deferralMarker, context.metrics());

@@ -25,6 +25,10 @@ public record LoadPlan(
      * after 2 s instead of 30 s.
      */
     HEDGED_CALLS,
+    /**
+     * An admin client resolves and looks up keys, as it does in any plan with a flood of lookups.
+     */
+    QUERY_PROBES,
     /** The nodes start without compiled code. */
     COLD_START,
     /** Keeps every partition, so that state per producer and partition is scaled only once. */

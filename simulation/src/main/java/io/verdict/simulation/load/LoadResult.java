@@ -31,6 +31,8 @@ public record LoadResult(
     REFUSAL,
     UNKNOWN_OUTCOME,
     ELECTION,
+    /** A flood has delayed another client's lookups or resolutions. */
+    STARVATION,
     RECOVERY
   }
 

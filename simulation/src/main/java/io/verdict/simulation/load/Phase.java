@@ -30,13 +30,18 @@ public record Phase(Kind kind, int seconds, double rate, boolean isRelativeToPea
     STORM,
     /** As {@link #STORM}, and every 10 s a controller or a broker is paused for 5 s. */
     FAILURES,
+    /**
+     * The rate is that of key lookups, and the previous phase's checkouts continue. These stay
+     * steady, and so do another client's lookups and resolutions.
+     */
+    LOOKUPS,
     /** From its fourth second on, it is steady, with at most twice the last steady phase's p99. */
     RECOVERY
   }
 
   private static final Pattern SYNTAX =
       Pattern.compile(
-          "(?:peak:(?<peakSeconds>[1-9]\\d{0,3})|(?<kind>ramp|steady|overload|stall|storm|failures|recovery)"
+          "(?:peak:(?<peakSeconds>[1-9]\\d{0,3})|(?<kind>ramp|steady|overload|stall|storm|failures|lookups|recovery)"
               + ":(?<seconds>[1-9]\\d{0,3}):(?<rate>\\d{1,7}(?:\\.\\d+)?)(?<relative>x)?)",
           Pattern.CASE_INSENSITIVE);
 
@@ -60,7 +65,7 @@ public record Phase(Kind kind, int seconds, double rate, boolean isRelativeToPea
     if (!matcher.matches()) {
       throw new IllegalArgumentException(
           ("Invalid phase '%s'; expected peak:SECONDS or KIND:SECONDS:RATE, where KIND is ramp,"
-                  + " steady, overload, stall, storm, failures or recovery, and RATE is like 40000 or 0.5x")
+                  + " steady, overload, stall, storm, failures, lookups or recovery, and RATE is like 40000 or 0.5x")
               .formatted(text));
     }
     if (matcher.group("kind") == null) {

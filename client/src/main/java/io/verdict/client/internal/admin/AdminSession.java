@@ -30,8 +30,10 @@ import io.verdict.protocol.transaction.TransactionId;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -59,6 +61,7 @@ public final class AdminSession implements ConnectionHandler, ClusterView.Listen
   /** They share one timeout, so the first has the earliest deadline. */
   private final Set<Call<?>> calls = new LinkedHashSet<>();
 
+  private final Map<Integer, LookupWindow> lookupWindowsByShard = new TreeMap<>();
   private List<Condition> conditions = new ArrayList<>();
   private long nextRequestId;
 
@@ -75,6 +78,7 @@ public final class AdminSession implements ConnectionHandler, ClusterView.Listen
     private final CompletableFuture<T> future;
     private final List<Object> requestKeys = new ArrayList<>(1);
     private String pendingStep = "";
+    private LookupWindow.@Nullable Lookup lookup;
 
     private Call(CompletableFuture<T> future) {
       this.future = future;
@@ -88,6 +92,15 @@ public final class AdminSession implements ConnectionHandler, ClusterView.Listen
         pendingStep = step;
         conditions.add(new Condition(this, isMet, action));
       }
+    }
+
+    /** Runs {@code action} once this client has room for another lookup at {@code shard}. */
+    void runAsLookup(int shard, Runnable action) {
+      pendingStep = "the leader of state log shard " + shard;
+      LookupWindow window =
+          lookupWindowsByShard.computeIfAbsent(shard, unused -> new LookupWindow());
+      lookup = window.new Lookup(() -> runAction(action));
+      lookup.submitLookup();
     }
 
     void runWithMetadata(Runnable action) {
@@ -133,7 +146,9 @@ public final class AdminSession implements ConnectionHandler, ClusterView.Listen
     }
 
     private void removeCall() {
-      calls.remove(this);
+      if (calls.remove(this) && lookup != null) {
+        lookup.endLookup();
+      }
       for (Object key : requestKeys) {
         RequestTable.Request<Target> request = requests.getRequest(key);
         if (request != null) {
@@ -219,6 +234,7 @@ public final class AdminSession implements ConnectionHandler, ClusterView.Listen
     } else if (message instanceof CoordinatorMessage.TransactionOwner owner) {
       deliverResponse(owner.requestId(), owner.error(), message);
     } else if (message instanceof CoordinatorMessage.KeyStatus status) {
+      resizeLookupWindow(status);
       deliverResponse(status.requestId(), status.error(), message);
     } else if (message instanceof CoordinatorMessage.KeyCoverageReport report) {
       deliverResponse(report.requestId(), report.error(), message);
@@ -303,6 +319,20 @@ public final class AdminSession implements ConnectionHandler, ClusterView.Listen
         waiter.call().fail(createFailure(error, request));
       }
     }
+    startLookups();
+  }
+
+  private void resizeLookupWindow(CoordinatorMessage.KeyStatus status) {
+    RequestTable.Request<Target> request = requests.getRequest(status.requestId());
+    LookupWindow.Lookup lookup =
+        request == null ? null : request.state.waiters().get(0).call().lookup;
+    if (lookup != null) {
+      lookup.recordResponse(status.error());
+    }
+  }
+
+  private void startLookups() {
+    lookupWindowsByShard.values().forEach(LookupWindow::startLookups);
   }
 
   private static VerdictException createFailure(
@@ -348,5 +378,6 @@ public final class AdminSession implements ConnectionHandler, ClusterView.Listen
                       config.getLong("default.api.timeout.ms"),
                       error == null ? "" : "; last error: " + error)));
     }
+    startLookups();
   }
 }

@@ -82,6 +82,10 @@ public record KeyCalls(AdminSession session, Clock clock) {
 
   public void lookupHandle(Call<KeyStatus> call, KeyHandle handle) {
     handle.checkCluster(session.getDescription().clusterId());
+    call.runAsLookup(getShard(handle.key()), () -> sendHandleLookup(call, handle));
+  }
+
+  private void sendHandleLookup(Call<KeyStatus> call, KeyHandle handle) {
     sendRequest(
         call,
         handle.key(),
@@ -92,6 +96,16 @@ public record KeyCalls(AdminSession session, Clock clock) {
   }
 
   public void queryKey(
+      Call<KeyStatus> call, String key, @Nullable KeyCreationTime creationTime, boolean resolve) {
+    if (resolve) {
+      sendQuery(call, key, creationTime, /* resolve= */ true);
+    } else {
+      call.runAsLookup(
+          getShard(key), () -> sendQuery(call, key, creationTime, /* resolve= */ false));
+    }
+  }
+
+  private void sendQuery(
       Call<KeyStatus> call, String key, @Nullable KeyCreationTime creationTime, boolean resolve) {
     if (creationTime == null) {
       sendRequest(

@@ -1,6 +1,7 @@
 package io.verdict.server.coordinator.key;
 
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Longs;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.log.GroupIds;
@@ -21,6 +22,7 @@ import io.verdict.server.coordinator.state.LeaderLog;
 import io.verdict.server.coordinator.state.ShardState;
 import io.verdict.server.coordinator.store.RequestBudgets;
 import io.verdict.server.coordinator.store.ShardStore;
+import io.verdict.server.runtime.NodeMemory;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -35,12 +37,18 @@ import org.jspecify.annotations.Nullable;
 public final class KeyManager {
   private static final ThrottledLog BROKER_WAITS = new ThrottledLog(KeyManager.class);
 
+  // The most lookups take a few milliseconds of the event loop. A small heap means a small node.
+  private static final int MIN_STARTED_LOOKUPS = 16;
+  private static final int MAX_STARTED_LOOKUPS = 2_048;
+  private static final int HEAP_BYTES_PER_STARTED_LOOKUP = 1 << 20;
+
   private final ClusterMetadata metadata;
   private final ShardState state;
   private final ShardStore store;
   private final LeaderLog log;
   private final CoordinatorConfig config;
   private final KeyAbsenceValidator horizon;
+  private final LookupQueue lookups;
   private final Map<String, RecentKey> recentKeys = new HashMap<>();
 
   /** An appended key. Its record has the log index once it is committed. */
@@ -76,13 +84,20 @@ public final class KeyManager {
       ShardStore store,
       LeaderLog log,
       CoordinatorConfig config,
-      ClusterMetadata metadata) {
+      ClusterMetadata metadata,
+      NodeMemory memory) {
     this.metadata = metadata;
     this.state = state;
     this.store = store;
     this.log = log;
     this.config = config;
     this.horizon = new KeyAbsenceValidator(state, config);
+    long maxStartedLookups =
+        Longs.constrainToRange(
+            memory.getHeapBytes() / HEAP_BYTES_PER_STARTED_LOOKUP,
+            MIN_STARTED_LOOKUPS,
+            MAX_STARTED_LOOKUPS);
+    lookups = new LookupQueue(log.budgets.queries(), maxStartedLookups, this::runRequest);
   }
 
   /** Returns true only if {@link #readKey} would report the key as unused. It reads no disk. */
@@ -145,11 +160,11 @@ public final class KeyManager {
   }
 
   public void handleRequest(Connection connection, KeyRequest request) {
-    runRequest(
-        connection,
-        request.requestId(),
-        request.key(),
-        record -> answerRequest(connection, request, record));
+    if (request.resolve()) {
+      runRequest(connection, request);
+    } else {
+      lookups.submitLookup(connection, request);
+    }
   }
 
   public void reportCoverage(Connection connection, GetKeyCoverage request) {
@@ -168,27 +183,35 @@ public final class KeyManager {
                     state.getLossHistory().getLostIntervals())));
   }
 
-  private void runRequest(
-      Connection connection, long requestId, String key, Consumer<@Nullable KeyRecord> onRead) {
+  private void runRequest(Connection connection, KeyRequest request) {
     ErrorCode error = log.getQueryError();
     if (error != ErrorCode.NONE) {
-      connection.send(createRefusal(requestId, error));
+      connection.send(createRefusal(request.requestId(), error));
+      endRequest(request);
       return;
     }
     log.confirmLeadership(
         () -> {
-          if (isKnownUnused(key)) {
-            onRead.accept(null);
+          if (isKnownUnused(request.key())) {
+            answerRequest(connection, request, null);
+            endRequest(request);
             return;
           }
           log.budgets.queries().reserveBytes(RequestBudgets.QUERY_BYTES);
           readKey(
-              key,
+              request.key(),
               record -> {
                 log.budgets.queries().releaseBytes(RequestBudgets.QUERY_BYTES);
-                onRead.accept(record);
+                answerRequest(connection, request, record);
+                endRequest(request);
               });
         });
+  }
+
+  private void endRequest(KeyRequest request) {
+    if (!request.resolve()) {
+      lookups.onLookupEnded();
+    }
   }
 
   /** A delayed resolution may have closed a lost key, so that counts as unstored too. */
