@@ -54,6 +54,8 @@ Both runs were overloaded from their ramp on, which was too steep, so they say n
 - **A controller is the second witness.** Two silent replicas leave one peer, so both stayed alive for the whole broker timeout. With one peer's report, half of that timeout now suffices, unless pauses or queues explain it.
   In `StormModel` with 15 brokers, the longest checkout on healthy partitions fell from 810 to 309 ms, and under jitter from 1,233 to 728 ms (one seed each). Two kills cost nothing before or after.
 - **No leadership returns to a broker that already leads its share, and more than its peer.** On 81 machines, a batch of returns gave a slow broker 12 more partitions 2 s after a failover had given it 41.
+- **A peer of release 0.3 gets one heartbeat at a time.** Its responses carry no send time. With overlapping heartbeats the estimate of that time fell behind by every round's lateness, so a rolling upgrade reported round trips of 21 s and demoted healthy controllers.
+  The simulator's rounds are exact and hid this. `LinkProbeTest` runs late ones.
 
 ## Not built
 

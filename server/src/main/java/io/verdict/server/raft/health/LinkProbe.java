@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import io.verdict.protocol.message.RaftMessage.Heartbeat;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.Versions;
 import io.verdict.server.liveness.RecentMaximum;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +98,10 @@ final class LinkProbe {
     long waitNanos = nowNanos - Math.min(pendingNanos, nowNanos);
     roundTrips.addSample(Math.max(lastRoundTripNanos, waitNanos));
     // This bounds the heartbeats that wait for a paused peer, or behind bulk data.
-    if (waitNanos < lastRoundTripNanos + host.getTiming().getSuspicionNanos()
+    boolean isOverdue = waitNanos >= lastRoundTripNanos + host.getTiming().getSuspicionNanos();
+    // A response of release 0.3 does not identify its heartbeat, so they must not overlap.
+    if (pendingNanos == NONE
+        || (!isOverdue && current.supportsVersion(Versions.V4))
         || nowNanos - lastSendNanos >= host.getTiming().getBrokerTimeoutNanos()) {
       pendingNanos = Math.min(pendingNanos, nowNanos);
       lastSendNanos = nowNanos;
@@ -123,16 +127,16 @@ final class LinkProbe {
     lastReceiveNanos = receiveNanos;
   }
 
-  /** {@code sendNanos} is 0 from release 0.3, and then stands for the oldest heartbeat. */
+  /** {@code sendNanos} is 0 from release 0.3, and then answers all pending heartbeats. */
   void recordResponse(long sendNanos) {
     hasResponded = true;
     if (pendingNanos != NONE) {
       long answeredNanos = sendNanos == 0 ? pendingNanos : sendNanos;
       lastRoundTripNanos = host.getNowNanos() - answeredNanos;
       pendingNanos =
-          answeredNanos >= lastSendNanos
+          sendNanos == 0 || sendNanos >= lastSendNanos
               ? NONE
-              : Math.min(answeredNanos + host.getTiming().getProbeIntervalNanos(), lastSendNanos);
+              : Math.min(sendNanos + host.getTiming().getProbeIntervalNanos(), lastSendNanos);
     }
   }
 }
