@@ -65,13 +65,13 @@ public final class ByteReader {
   }
 
   /** Bounds the stack depth that a recursive type can reach. */
-  void enterRecord() {
+  public void enterRecord() {
     if (++nestingDepth > MAX_NESTING_DEPTH) {
       throw new MalformedDataException("Records are nested deeper than " + MAX_NESTING_DEPTH);
     }
   }
 
-  void exitRecord() {
+  public void exitRecord() {
     nestingDepth--;
     endedRecordCount++;
   }
@@ -168,8 +168,35 @@ public final class ByteReader {
   }
 
   private long readUnsigned() {
-    long value = 0;
-    for (int shift = 0; shift < 63; shift += 7) {
+    int start = position;
+    if (limit - start < Long.BYTES) {
+      return readUnsignedBytes(0, 0);
+    }
+    long word = (long) ByteWriter.VARINT_WORD.get(array, start);
+    if ((word & 0x80) == 0) {
+      position = start + 1;
+      return word & 0x7F;
+    }
+    long endBits = ~word & ByteWriter.CONTINUATION_BITS;
+    if (endBits == 0) {
+      position = start + Long.BYTES;
+      return readUnsignedBytes(packGroups(word), 7 * Long.BYTES);
+    }
+    position = start + (Long.numberOfTrailingZeros(endBits) >>> 3) + 1;
+    return packGroups(word & (endBits ^ (endBits - 1)));
+  }
+
+  /** Concatenates the low 7 bits of each byte of {@code word}. */
+  private static long packGroups(long word) {
+    long pairs = (word & 0x007F007F007F007FL) | (word & 0x7F007F007F007F00L) >>> 1;
+    long quads = (pairs & 0x00003FFF00003FFFL) | (pairs & 0x3FFF00003FFF0000L) >>> 2;
+    return (quads & 0x000000000FFFFFFFL) | (quads & 0x0FFFFFFF00000000L) >>> 4;
+  }
+
+  /** Continues a varint whose {@code startShift} lowest bits are {@code lowBits}. */
+  private long readUnsignedBytes(long lowBits, int startShift) {
+    long value = lowBits;
+    for (int shift = startShift; shift < 63; shift += 7) {
       byte nextByte = readByte();
       value |= (nextByte & 0x7FL) << shift;
       if (nextByte >= 0) {
@@ -195,9 +222,13 @@ public final class ByteReader {
 
   private static long checkRange(long value, long minimum, long maximum) {
     if (value < minimum || value > maximum) {
-      throw new MalformedDataException(
-          "Value " + value + " is outside the range from " + minimum + " to " + maximum);
+      throw createRangeError(value, minimum, maximum);
     }
     return value;
+  }
+
+  private static MalformedDataException createRangeError(long value, long minimum, long maximum) {
+    return new MalformedDataException(
+        "Value " + value + " is outside the range from " + minimum + " to " + maximum);
   }
 }

@@ -17,6 +17,12 @@ public final class ByteWriter {
   static final VarHandle FIXED_LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+  /** Up to 8 bytes of a varint, which are then coded without a branch for each. */
+  static final VarHandle VARINT_WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  static final long CONTINUATION_BITS = 0x8080808080808080L;
+
   /** In place of the reader's version, it makes a tagged field an error. */
   static final int UNKNOWN_VERSION = 0;
 
@@ -132,7 +138,7 @@ public final class ByteWriter {
     }
   }
 
-  void exitRecord() {
+  public void exitRecord() {
     endedRecordCount++;
   }
 
@@ -202,15 +208,29 @@ public final class ByteWriter {
 
   void writeUnsigned(long value) {
     reserveBytes(MAX_VARINT_BYTES);
-    byte[] target = array;
-    int position = size;
-    long remainingBits = value;
-    while ((remainingBits & ~0x7FL) != 0) {
-      target[position++] = (byte) (remainingBits | 0x80);
-      remainingBits >>>= 7;
+    int start = size;
+    if (value >>> 7 == 0) {
+      array[start] = (byte) value;
+      size = start + 1;
+    } else if (value >>> 56 == 0) {
+      int byteCount = (Long.SIZE + 6 - Long.numberOfLeadingZeros(value)) / 7;
+      long continuationBits = CONTINUATION_BITS >>> Byte.SIZE * (Long.BYTES + 1 - byteCount);
+      VARINT_WORD.set(array, start, spreadGroups(value) | continuationBits);
+      size = start + byteCount;
+    } else {
+      VARINT_WORD.set(array, start, spreadGroups(value) | CONTINUATION_BITS);
+      // The value's highest bit is both the ninth byte's continuation bit and the tenth byte.
+      array[start + 8] = (byte) (value >>> 56);
+      array[start + 9] = 1;
+      size = start + 9 + (int) (value >>> 63);
     }
-    target[position++] = (byte) remainingBits;
-    size = position;
+  }
+
+  /** Puts each 7 of the lowest 56 bits of {@code value} in a byte of its own. */
+  private static long spreadGroups(long value) {
+    long quads = (value & 0x000000000FFFFFFFL) | (value << 4 & 0x0FFFFFFF00000000L);
+    long pairs = (quads & 0x00003FFF00003FFFL) | (quads << 2 & 0x3FFF00003FFF0000L);
+    return (pairs & 0x007F007F007F007FL) | (pairs << 1 & 0x7F007F007F007F00L);
   }
 
   private void writeFixedLong(long value) {

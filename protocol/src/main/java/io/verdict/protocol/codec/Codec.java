@@ -39,10 +39,12 @@ public final class Codec<T> {
       };
 
   private final Class<T> type;
+  private final String typeName;
   private final Format format;
 
   private Codec(Class<T> type, Format format) {
     this.type = type;
+    this.typeName = type.getSimpleName();
     this.format = format;
   }
 
@@ -123,10 +125,11 @@ public final class Codec<T> {
   }
 
   /** Decodes exactly {@code length} bytes. The result does not refer to {@code source}. */
+  @SuppressWarnings("unchecked") // The format creates only values of the type.
   public T decode(byte[] source, int offset, int length) {
     Objects.checkFromIndexSize(offset, length, source.length);
     ByteReader reader = new ByteReader(source, offset, length);
-    return type.cast(Objects.requireNonNull(reader.readRootValue(format, type.getSimpleName())));
+    return (T) Objects.requireNonNull(reader.readRootValue(format, typeName));
   }
 
   /** Decodes the start of {@code source}, which has no tagged fields, and ignores the rest. */

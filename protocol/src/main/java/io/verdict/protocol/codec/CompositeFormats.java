@@ -1,5 +1,6 @@
 package io.verdict.protocol.codec;
 
+import java.util.IdentityHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -153,7 +154,7 @@ final class CompositeFormats {
    * @param formatsByTag has null at unused tags
    */
   record UnionFormat(
-      String name, @Nullable Format[] formatsByTag, Map<Class<?>, Integer> tagsByClass)
+      String name, @Nullable Format[] formatsByTag, IdentityHashMap<Class<?>, Integer> tagsByClass)
       implements Format {
     @Override
     public void write(ByteWriter writer, Object value) {

@@ -1,5 +1,6 @@
 package io.verdict.protocol.codec;
 
+import java.util.IdentityHashMap;
 import io.verdict.protocol.codec.CompositeFormats.EnumFormat;
 import io.verdict.protocol.codec.CompositeFormats.ListFormat;
 import io.verdict.protocol.codec.CompositeFormats.MapFormat;
@@ -61,7 +62,7 @@ final class FormatResolver {
 
   Format resolveUnion(Class<?> type, Map<Integer, ? extends Class<?>> subtypesByTag) {
     @Nullable Format[] formatsByTag = new Format[Collections.max(subtypesByTag.keySet()) + 1];
-    Map<Class<?>, Integer> tagsByClass = new HashMap<>();
+    IdentityHashMap<Class<?>, Integer> tagsByClass = new IdentityHashMap<>();
     subtypesByTag.forEach(
         (tag, subtype) -> {
           formatsByTag[tag] = resolveClass(subtype);

@@ -5,7 +5,7 @@ package io.verdict.protocol.codec;
  * records' packages, which is the only reason why this class and the types that it uses are public.
  */
 public abstract class RecordCoder {
-  /** By component index. */
+  /** Those of the components that the generated code does not encode itself. */
   protected final Format[] formats;
 
   protected RecordCoder(Format[] formats) {

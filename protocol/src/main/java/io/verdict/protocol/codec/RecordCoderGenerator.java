@@ -1,5 +1,8 @@
 package io.verdict.protocol.codec;
 
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.List;
 import static java.lang.invoke.MethodType.methodType;
 import static org.objectweb.asm.Type.getInternalName;
 
@@ -19,6 +22,9 @@ import org.objectweb.asm.Opcodes;
  * return new Append(reader.readLong(), (List) formats[1].read(reader));
  * }</pre>
  *
+ * <p>The code of a nested public record is part of its parent's, which saves a virtual call and the
+ * cache misses of its format.
+ *
  * <p>Composed method handles are as fast once they are compiled, but delay the first message of
  * each type by milliseconds, and a failover uses many such types. See
  * journal/decisions/wire-codec.md.
@@ -29,19 +35,29 @@ final class RecordCoderGenerator {
       methodType(void.class, ByteWriter.class, Object.class);
   private static final MethodType READ_TYPE = methodType(Object.class, ByteReader.class);
 
+  /** It also ends the inlining of a record that contains its own type. */
+  private static final int MAX_INLINED_DEPTH = 3;
+
+  /** The local variable of the written record. Those of its inlined records follow. */
+  private static final int VALUE_SLOT = 2;
+
   private final Class<?> recordType;
-  private final RecordComponent[] components;
-  private final Format[] formats;
+  private final RecordFormat rootFormat;
+
+  /** Those that the generated code calls. */
+  private final List<Format> formats = new ArrayList<>();
+
   private final ClassWriter classWriter = new ClassWriter(ClassWriter.COMPUTE_MAXS);
 
-  private RecordCoderGenerator(Class<?> recordType, Format[] formats) {
-    this.recordType = recordType;
-    this.components = recordType.getRecordComponents();
-    this.formats = formats;
+  private RecordCoderGenerator(RecordFormat format) {
+    recordType = format.type;
+    rootFormat = format;
   }
 
-  static RecordCoder generateCoder(Class<?> recordType, Format[] formats) {
-    byte[] classFile = new RecordCoderGenerator(recordType, formats).generateClassFile();
+  static RecordCoder generateCoder(RecordFormat format) {
+    Class<?> recordType = format.type;
+    RecordCoderGenerator generator = new RecordCoderGenerator(format);
+    byte[] classFile = generator.generateClassFile();
     try {
       // A nestmate may call the constructor of a private record.
       return MethodHandles.privateLookupIn(recordType, MethodHandles.lookup())
@@ -49,7 +65,7 @@ final class RecordCoderGenerator {
           .lookupClass()
           .asSubclass(RecordCoder.class)
           .getConstructor(Format[].class)
-          .newInstance((Object) formats);
+          .newInstance((Object) generator.formats.toArray(Format[]::new));
     } catch (ReflectiveOperationException cause) {
       throw new LinkageError("Cannot define the coder of " + recordType.getName(), cause);
     }
@@ -79,37 +95,57 @@ final class RecordCoderGenerator {
 
   private void generateWriteMethod() {
     MethodVisitor code = startMethod("writeComponents", WRITE_TYPE);
-    for (int index = 0; index < components.length; index++) {
-      Class<?> type = components[index].getType();
-      if (formats[index] instanceof ScalarFormat scalar && scalar.type == type) {
-        emitWriterAndComponent(code, components[index]);
+    emitWrites(code, rootFormat, 0);
+    endMethod(code, Opcodes.RETURN);
+  }
+
+  private void emitWrites(MethodVisitor code, RecordFormat format, int depth) {
+    for (RecordFormat.Component component : format.components) {
+      Class<?> type = component.declaration().getType();
+      if (component.format() instanceof ScalarFormat scalar && scalar.type == type) {
+        code.visitVarInsn(Opcodes.ALOAD, 1);
+        emitComponent(code, component.declaration(), depth);
         emitCall(
             code, ByteWriter.class, "write" + scalar.methodSuffix, methodType(void.class, type));
+      } else if (component.format() instanceof RecordFormat nested && canInline(nested, depth)) {
+        emitComponent(code, component.declaration(), depth);
+        code.visitVarInsn(Opcodes.ASTORE, VALUE_SLOT + depth + 1);
+        emitWrites(code, nested, depth + 1);
+        emitStreamCall(code, ByteWriter.class, "exitRecord");
       } else {
-        emitFormat(code, index);
-        emitWriterAndComponent(code, components[index]);
+        emitFormat(code, component.format());
+        code.visitVarInsn(Opcodes.ALOAD, 1);
+        emitComponent(code, component.declaration(), depth);
         if (type.isPrimitive()) {
           emitBoxing(code, type);
         }
         emitCall(code, Format.class, "write", WRITE_TYPE);
       }
     }
-    endMethod(code, Opcodes.RETURN);
   }
 
   private void generateReadMethod() {
     MethodVisitor code = startMethod("readComponents", READ_TYPE);
-    code.visitTypeInsn(Opcodes.NEW, getInternalName(recordType));
+    emitReads(code, rootFormat, 0);
+    endMethod(code, Opcodes.ARETURN);
+  }
+
+  private void emitReads(MethodVisitor code, RecordFormat format, int depth) {
+    code.visitTypeInsn(Opcodes.NEW, getInternalName(format.type));
     code.visitInsn(Opcodes.DUP);
-    Class<?>[] types = new Class<?>[components.length];
-    for (int index = 0; index < components.length; index++) {
-      Class<?> type = components[index].getType();
-      types[index] = type;
-      if (formats[index] instanceof ScalarFormat scalar && scalar.type == type) {
+    List<Class<?>> types = new ArrayList<>();
+    for (RecordFormat.Component component : format.components) {
+      Class<?> type = component.declaration().getType();
+      types.add(type);
+      if (component.format() instanceof ScalarFormat scalar && scalar.type == type) {
         code.visitVarInsn(Opcodes.ALOAD, 1);
         emitCall(code, ByteReader.class, "read" + scalar.methodSuffix, methodType(type));
+      } else if (component.format() instanceof RecordFormat nested && canInline(nested, depth)) {
+        emitStreamCall(code, ByteReader.class, "enterRecord");
+        emitReads(code, nested, depth + 1);
+        emitStreamCall(code, ByteReader.class, "exitRecord");
       } else {
-        emitFormat(code, index);
+        emitFormat(code, component.format());
         code.visitVarInsn(Opcodes.ALOAD, 1);
         emitCall(code, Format.class, "read", READ_TYPE);
         Class<?> boxedType = getBoxedType(type);
@@ -119,15 +155,28 @@ final class RecordCoderGenerator {
         }
       }
     }
-    emitCall(code, recordType, "<init>", methodType(void.class, types));
-    endMethod(code, Opcodes.ARETURN);
+    emitCall(code, format.type, "<init>", methodType(void.class, types));
   }
 
-  private void emitWriterAndComponent(MethodVisitor code, RecordComponent component) {
+  /** The generated class must have access to the nested record and the types of its components. */
+  private static boolean canInline(RecordFormat nested, int depth) {
+    return depth < MAX_INLINED_DEPTH
+        && !nested.isEmpty()
+        && Modifier.isPublic(nested.type.getModifiers())
+        && nested.components.stream()
+            .allMatch(each -> Modifier.isPublic(each.declaration().getType().getModifiers()));
+  }
+
+  private static void emitStreamCall(MethodVisitor code, Class<?> streamType, String name) {
     code.visitVarInsn(Opcodes.ALOAD, 1);
-    code.visitVarInsn(Opcodes.ALOAD, 2);
-    code.visitTypeInsn(Opcodes.CHECKCAST, getInternalName(recordType));
-    emitCall(code, recordType, component.getName(), methodType(component.getType()));
+    emitCall(code, streamType, name, methodType(void.class));
+  }
+
+  private static void emitComponent(MethodVisitor code, RecordComponent component, int depth) {
+    Class<?> owner = component.getDeclaringRecord();
+    code.visitVarInsn(Opcodes.ALOAD, VALUE_SLOT + depth);
+    code.visitTypeInsn(Opcodes.CHECKCAST, getInternalName(owner));
+    emitCall(code, owner, component.getName(), methodType(component.getType()));
   }
 
   private static void emitBoxing(MethodVisitor code, Class<?> primitiveType) {
@@ -144,14 +193,15 @@ final class RecordCoderGenerator {
     return methodType(type).wrap().returnType();
   }
 
-  private static void emitFormat(MethodVisitor code, int index) {
+  private void emitFormat(MethodVisitor code, Format format) {
+    formats.add(format);
     code.visitVarInsn(Opcodes.ALOAD, 0);
     code.visitFieldInsn(
         Opcodes.GETFIELD,
         getInternalName(RecordCoder.class),
         "formats",
         Format[].class.descriptorString());
-    code.visitIntInsn(Opcodes.SIPUSH, index);
+    code.visitIntInsn(Opcodes.SIPUSH, formats.size() - 1);
     code.visitInsn(Opcodes.AALOAD);
   }
 

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** A record's untagged components in declaration order, or one zero byte if it has none. */
 final class RecordFormat implements Format {
   private final String name;
-  private final Class<?> type;
-  private final List<Component> components = new ArrayList<>();
+  final Class<?> type;
+  final List<Component> components = new ArrayList<>();
 
   private int untaggedCount;
   private int lastTag = -1;
@@ -20,7 +20,7 @@ final class RecordFormat implements Format {
   /** Generated on first use. It is immutable, so threads may race to set it. */
   private @Nullable RecordCoder coder;
 
-  private record Component(RecordComponent declaration, Format format) {}
+  record Component(RecordComponent declaration, Format format) {}
 
   RecordFormat(String name, Class<?> type) {
     this.name = name;
@@ -38,6 +38,11 @@ final class RecordFormat implements Format {
           "Only a @TaggedField above " + lastTag + " may follow that tag");
     }
     components.add(new Component(declaration, format));
+  }
+
+  /** Returns whether the record has no untagged component. */
+  boolean isEmpty() {
+    return untaggedCount == 0;
   }
 
   @Override
@@ -89,8 +94,7 @@ final class RecordFormat implements Format {
   private RecordCoder getCoder() {
     RecordCoder current = coder;
     if (current == null) {
-      Format[] formats = components.stream().map(Component::format).toArray(Format[]::new);
-      current = RecordCoderGenerator.generateCoder(type, formats);
+      current = RecordCoderGenerator.generateCoder(this);
       coder = current;
     }
     return current;

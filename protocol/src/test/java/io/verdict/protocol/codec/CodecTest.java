@@ -1,5 +1,6 @@
 package io.verdict.protocol.codec;
 
+import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -88,6 +89,34 @@ class CodecTest {
     Scalars expected =
         new Scalars(flag, tiny, small, medium, large, real, text, new UUID(large, medium));
     assertThat(CODEC.decode(CODEC.encode(expected))).isEqualTo(expected);
+  }
+
+  @Test
+  void codesVarintsOfEveryLength() {
+    for (int bitCount = 0; bitCount < Long.SIZE; bitCount++) {
+      long bit = 1L << bitCount;
+      for (long value : new long[] {bit, bit - 1, -bit, -bit - 1, 0x5A3C96E1D2B4780FL >> bitCount}) {
+        ByteBuffer expected = ByteBuffer.allocate(20);
+        long zigzag = value << 1 ^ value >> 63;
+        for (; zigzag >>> 7 != 0; zigzag >>>= 7) {
+          expected.put((byte) (zigzag | 0x80));
+        }
+        expected.put((byte) zigzag);
+        int byteCount = expected.position();
+        ByteWriter writer = new ByteWriter();
+        writer.writeLong(value);
+        assertThat(writer.copyBytes()).isEqualTo(Arrays.copyOf(expected.array(), byteCount));
+
+        Arrays.fill(expected.array(), byteCount, expected.capacity(), (byte) 0xFF);
+        for (int length = byteCount; length <= expected.capacity(); length++) {
+          ByteReader reader = new ByteReader(expected.array(), 0, length);
+          assertThat(reader.readLong()).isEqualTo(value);
+          assertThat(reader.getRemainingBytes()).isEqualTo(length - byteCount);
+        }
+        ByteReader truncated = new ByteReader(expected.array(), 0, byteCount - 1);
+        assertThatThrownBy(truncated::readLong).isInstanceOf(MalformedDataException.class);
+      }
+    }
   }
 
   @Test
