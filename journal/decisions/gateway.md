@@ -48,6 +48,22 @@ gateway, on another machine. So direct writes appear to return what the fan-out 
 
 200 brokers were not measured, so the limit of 128 is a bound on connections, not a measured crossover.
 
+### Who writes directly
+
+Every producer used to connect to the leaders after 32 writes. With 10,000 producers on 60 brokers, the busiest partition's leader then reached its limit of 15,000 connections, most of which carried a write per minute.
+A producer now needs one write per connection in 2 s. With Zipf shares at 120,000 checkouts/s, that selects about 600 producers, which make 70% of the writes (arithmetic).
+
+The gateway was also compared with direct writes in the compact setup, with a switch that changed every 3 or 4 s. Cells are direct; through the gateway.
+
+| Case | Rate | p50 / p99, ms | Servers, µs | Producers, µs | TCP segments |
+|---|---|---|---|---|---|
+| 2 loops per broker | 40,000/s | 13.5 / 27; 17.4 / 146 | 296; 332 | 96; 66 | 10.1; 9.0 |
+| 2 loops, peak | 121,600; 131,000 | 118 / 250; 104 / 190 | 132; 130 | 52; 32 | 5.1; 1.9 |
+| 3 loops, peak | 104,200; 117,500 | 140 / 234; 109 / 189 | 159; 154 | 63; 39 | 5.7; 2.4 |
+
+So direct writes still pay below the peak, and the gateway saves the servers nothing even there. Its 8 to 13% come from the producers' CPU, which counts only where they share the brokers' machine.
+A choice by load was not built, since it would add a hop when a failure's backlog looks like load. `max.leader.connections=0` selects the gateway.
+
 ## What it costs
 
 [experiments/trade-offs.md](../experiments/trade-offs.md) rejected votes, because a client can no longer answer `ABORTED` by itself once its

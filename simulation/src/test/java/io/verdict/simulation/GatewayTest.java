@@ -224,6 +224,23 @@ class GatewayTest {
   }
 
   @Test
+  void writesThroughTheGatewayOnceItsRateHasFallen() {
+    producer = scenario.openProducer();
+    producerHost = producer.process.getHost();
+    warmUpConnections();
+    scenario.runFor(ofSeconds(61));
+
+    for (int count = 0; count < 15; count++) {
+      measureCheckout();
+      scenario.runFor(ofSeconds(2));
+    }
+
+    assertThat(messages)
+        .noneMatch(
+            sent -> sent.source().equals(producerHost) && sent.message() instanceof RetriableWrite);
+  }
+
+  @Test
   void resendsAllWritesOfASilentDirectConnection() {
     producer = scenario.openProducer();
     producerHost = producer.process.getHost();

@@ -205,6 +205,9 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
       lastPingNanos = nowNanos;
       pingBrokers(transactions, nowNanos);
     }
+    if (transactions.isEmpty()) {
+      writeSender.leaders.closeIfUnused(nowNanos);
+    }
     offsetSender.removeDecidedWrites();
     closedKeys.removeEndedCalls();
     processFlushes();

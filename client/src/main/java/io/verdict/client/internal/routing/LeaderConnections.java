@@ -1,5 +1,6 @@
 package io.verdict.client.internal.routing;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.Objects.requireNonNull;
 
 import io.verdict.protocol.log.GroupIds;
@@ -27,6 +28,12 @@ public final class LeaderConnections {
   /** A short-lived producer would spend more on handshakes than it saves. */
   private static final int MIN_WRITE_COUNT = 32;
 
+  /** With fewer writes, a connection costs its leader more than it saves. */
+  private static final long MAX_NANOS_PER_LINK_WRITE = SECONDS.toNanos(2);
+
+  /** The connections outlast a lower write rate for this long. */
+  private static final long MAX_SURPLUS_NANOS = SECONDS.toNanos(60);
+
   private final EventLoop loop;
   private final GatewayClient view;
   private final long maxConnectionCount;
@@ -36,7 +43,11 @@ public final class LeaderConnections {
   private final Long2ObjectHashMap<Link> links = new Long2ObjectHashMap<>();
 
   private final Int2IntHashMap loopCountsByNodeId = new Int2IntHashMap(0);
-  private long writeCount;
+
+  /** The time up to which the writes so far have kept the rate that justifies the connections. */
+  private long justifiedUntilNanos = Long.MIN_VALUE;
+
+  private boolean opensConnections;
 
   public LeaderConnections(
       EventLoop loop,
@@ -53,18 +64,18 @@ public final class LeaderConnections {
   public @Nullable Connection findConnection(int groupId, long nowNanos) {
     ClusterMetadata metadata = view.getMetadata();
     PartitionMetadata partition = metadata.getPartition(groupId);
-    if (++writeCount <= MIN_WRITE_COUNT
-        || partition == null
-        || (long) metadata.getBrokers().size() * view.getLoopCount() > maxConnectionCount) {
+    long linkCount = Math.max(1, (long) metadata.getBrokers().size() * view.getLoopCount());
+    if (partition == null || linkCount > maxConnectionCount) {
       return null;
     }
+    recordWrite(linkCount, nowNanos);
     long key = getLinkKey(partition);
     Link link = links.get(key);
     if (link != null && link.isUsable) {
       link.lastUseNanos = nowNanos;
       return link.connection;
     }
-    if (link != null && loop.getActiveNanos() < link.expiryNanos) {
+    if (!opensConnections || (link != null && loop.getActiveNanos() < link.expiryNanos)) {
       return null;
     }
     if (link != null) {
@@ -110,9 +121,35 @@ public final class LeaderConnections {
     }
   }
 
+  /**
+   * Closes the connections if the write rate no longer justifies them. Requires that no transaction
+   * is open, because a leader aborts those of a producer that disconnects.
+   */
+  public void closeIfUnused(long nowNanos) {
+    if (nowNanos > justifiedUntilNanos && !links.isEmpty()) {
+      close();
+    }
+  }
+
   public void close() {
     links.values().forEach(link -> link.connection.close());
     links.clear();
+  }
+
+  private void recordWrite(long linkCount, long nowNanos) {
+    if (nowNanos > justifiedUntilNanos) {
+      justifiedUntilNanos = nowNanos;
+      opensConnections = false;
+    }
+    long writeNanos = MAX_NANOS_PER_LINK_WRITE / linkCount;
+    long surplusNanos = justifiedUntilNanos + writeNanos - nowNanos;
+    long minSurplusNanos = Math.max(MIN_WRITE_COUNT, 2 * linkCount) * writeNanos;
+    if (!opensConnections && surplusNanos > minSurplusNanos) {
+      opensConnections = true;
+      surplusNanos = MAX_SURPLUS_NANOS;
+    }
+    justifiedUntilNanos =
+        nowNanos + (opensConnections ? Math.min(surplusNanos, MAX_SURPLUS_NANOS) : surplusNanos);
   }
 
   private @Nullable Link findUsableLink(int groupId) {
