@@ -17,6 +17,7 @@ fetch responses then form batches without further waits. So a loop with ticks it
 | Consecutive writes of one connection count once | A serial producer never waits, however wide its transactions are |
 | Writes above 8 KiB do not count | They fill packets by themselves. With them, the simulated overload with 20 KB records had a commit p99 of 506 ms, above its limit |
 | Contention doubles the tick, until it collects 24 writes | Longer ticks cost latency, so they need scarce processors |
+| A long round trip between nodes counts as contention, for ticks of up to 4/3 of it | On 60 separate machines a hop took 7 to 12 ms while the loops found free processors, so at 1,000 writes/s no loop had ticks. This rule is not yet measured there |
 | The contention factor of the iterations is 4, not 15, for the first millisecond of wake-up delay | All loops wake at the tick, which inflates the measured contention |
 
 Nothing depends on the clocks' agreement. Skewed clocks only make a checkout wait for the latest of three ticks, and the controllers' batches smaller.

@@ -50,6 +50,9 @@ public interface EventLoop extends Clock, Executor {
   /** Counts a client's request that could wait for a tick. It must be called on the loop. */
   default void recordArrival() {}
 
+  /** Reports a round trip to another node, which bounds the ticks. It must be called on the loop. */
+  default void recordRoundTrip(long durationNanos) {}
+
   /**
    * Returns the time until the next tick, or 0 while too few requests arrive for ticks. Ticks
    * follow the wall clock, so that those of all nodes coincide. It must be called on the loop.

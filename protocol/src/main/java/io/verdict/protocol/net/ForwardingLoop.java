@@ -42,6 +42,11 @@ public abstract class ForwardingLoop<L extends EventLoop> implements EventLoop {
   }
 
   @Override
+  public void recordRoundTrip(long durationNanos) {
+    loop.recordRoundTrip(durationNanos);
+  }
+
+  @Override
   public long getTickDelayNanos() {
     return loop.getTickDelayNanos();
   }

@@ -41,7 +41,12 @@ public final class LoopPacer {
   /** Contention lengthens a tick only until it collects this many arrivals. */
   private static final int SUFFICIENT_ARRIVALS_PER_TICK = 24;
 
-  private static final int TICK_PER_DELAY = 120;
+  private static final int TICK_PER_DELAY = 240;
+
+  /** A commit takes four round trips, so such a tick adds about a sixth to it. */
+  private static final double TICK_PER_ROUND_TRIP = 4.0 / 3;
+
+  private static final int ROUND_TRIP_SAMPLE_COUNT = 64;
   private static final int ITERATIONS_PER_TICK = 16;
   private static final long MIN_TICKED_INTERVAL_NANOS = 400_000;
   private static final long MAX_BURST_DELAY_NANOS = 1_000_000;
@@ -59,6 +64,7 @@ public final class LoopPacer {
   private boolean isBusy;
   private double meanDelayNanos;
   private double arrivalsPerSecond;
+  private double meanRoundTripNanos;
   private long tickNanos;
   private long loadIntervalNanos;
   private long intervalNanos;
@@ -85,6 +91,16 @@ public final class LoopPacer {
   /** Counts a request that could wait for a tick. */
   public void recordArrival() {
     windowArrivalCount++;
+  }
+
+  /**
+   * Records a round trip to another node. Where packets are scarce, they wait in the network and not
+   * for this loop's processor.
+   */
+  public void recordRoundTrip(long durationNanos) {
+    // One paused node must not lengthen the ticks.
+    long boundedNanos = Math.min(durationNanos, 2 * MAX_TICK_NANOS);
+    meanRoundTripNanos += (boundedNanos - meanRoundTripNanos) / ROUND_TRIP_SAMPLE_COUNT;
   }
 
   /** Returns how long to wait after an iteration. A wait of 1 ns only samples the wake-up delay. */
@@ -144,10 +160,12 @@ public final class LoopPacer {
   }
 
   private long selectTickNanos(double excessDelayNanos) {
+    double maxContendedNanos =
+        Math.max(TICK_PER_DELAY * excessDelayNanos, TICK_PER_ROUND_TRIP * meanRoundTripNanos);
     long selectedNanos = 0;
     for (long nanos = MIN_TICK_NANOS; nanos <= MAX_TICK_NANOS; nanos *= 2) {
       double margin = nanos <= tickNanos ? TICK_HYSTERESIS : 1;
-      boolean isContended = TICK_PER_DELAY * excessDelayNanos * margin > nanos / 2.0;
+      boolean isContended = maxContendedNanos * margin > nanos;
       boolean isJustified =
           selectedNanos == 0
               ? arrivalsPerSecond * margin

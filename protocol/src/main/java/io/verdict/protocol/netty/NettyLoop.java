@@ -136,6 +136,11 @@ public final class NettyLoop implements EventLoop {
   }
 
   @Override
+  public void recordRoundTrip(long durationNanos) {
+    pacer.recordRoundTrip(durationNanos);
+  }
+
+  @Override
   public long getTickDelayNanos() {
     if (pacer.getTickNanos() == 0) {
       return 0;

@@ -85,6 +85,23 @@ class LoopPacerTest {
     assertThat(pacer.getTickNanos()).isEqualTo(4_000_000);
   }
 
+  @Test
+  void lengthensTicksWithTheRoundTripAlthoughProcessorsAreFree() {
+    recordRoundTrips(1_000_000);
+    assertThat(pacer.getTickNanos()).isZero();
+    recordRoundTrips(7_000_000);
+    assertThat(pacer.getTickNanos()).isEqualTo(8_000_000);
+    recordRoundTrips(50_000_000);
+    assertThat(pacer.getTickNanos()).isEqualTo(16_000_000);
+  }
+
+  private void recordRoundTrips(long durationNanos) {
+    for (int count = 0; count < 500; count++) {
+      pacer.recordRoundTrip(durationNanos);
+    }
+    recordArrivals(1, IDLE_DELAY_NANOS);
+  }
+
   private void recordArrivals(int arrivalsPerMillisecond, long wakeUpDelayNanos) {
     for (int millis = 0; millis < 2000; millis++) {
       for (int count = 0; count < arrivalsPerMillisecond; count++) {

@@ -48,6 +48,11 @@ final class MeteredLoop extends SimulatedLoop {
   }
 
   @Override
+  public void recordRoundTrip(long durationNanos) {
+    pacer.recordRoundTrip(durationNanos);
+  }
+
+  @Override
   public long getTickDelayNanos() {
     return pacer.getTickDelayNanos(simulator.getNowNanos());
   }

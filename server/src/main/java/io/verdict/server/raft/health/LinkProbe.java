@@ -133,6 +133,7 @@ final class LinkProbe {
     if (pendingNanos != NONE) {
       long answeredNanos = sendNanos == 0 ? pendingNanos : sendNanos;
       lastRoundTripNanos = host.getNowNanos() - answeredNanos;
+      host.getLoop().recordRoundTrip(lastRoundTripNanos);
       pendingNanos =
           sendNanos == 0 || sendNanos >= lastSendNanos
               ? NONE
