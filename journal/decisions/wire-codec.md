@@ -34,6 +34,12 @@ Thread CPU time in ms of the first encode and decode in a new JVM, three alterna
 
 An annotation processor would do this at build time, but needs a module of its own and cannot reach private records.
 
+## Inlined records and varints by the word
+
+The codec was 9% of a broker's event loop. A generated coder now contains the code of its nested public records, and a varint of up to 8 bytes is read or written as one word.
+The bytes are unchanged. One encode and decode of a checkout's five messages, per message, with the servers' compiler options on JDK 25: 303, 313 and 300 ns before, and 262, 262 and 266 ns after.
+That is about 1% of the loop, and was not measured in a cluster. Most of the rest is the allocation and copying of the records.
+
 ## Costs
 
 - Startup: deriving all message formats takes 80–135 ms, and `NettyNetwork` does it before its loops start. The first message then takes about 35 ms, and the first of each further type 1 ms, on the event loop.

@@ -18,7 +18,7 @@ fetch responses then form batches without further waits. So a loop with ticks it
 | Writes above 8 KiB do not count | They fill packets by themselves. With them, the simulated overload with 20 KB records had a commit p99 of 506 ms, above its limit |
 | Contention doubles the tick, until it collects 24 writes | Longer ticks cost latency, so they need scarce processors |
 | A long round trip between nodes counts as contention, for ticks of up to 4/3 of it | On 60 separate machines a hop took 7 to 12 ms while the loops found free processors, so at 1,000 writes/s no loop had ticks. This rule is not yet measured there |
-| The contention factor of the iterations is 4, not 15, for the first millisecond of wake-up delay | All loops wake at the tick, which inflates the measured contention |
+| The contention factor of the iterations is 4, not 15, for the first 0.25 ms of wake-up delay | All loops wake at the tick, which inflates the measured contention |
 
 Nothing depends on the clocks' agreement. Skewed clocks only make a checkout wait for the latest of three ticks, and the controllers' batches smaller.
 
@@ -39,7 +39,7 @@ CPU is in µs per checkout, without the compilers. Latency is the median of the 
 | | 16 ms, iterations of 1 ms | 16.8 / 27 | 241 | 35 | 1.5 |
 | 18 brokers, 12,000/s, contended | no ticks | 52 / 91 | 227 | 30 | |
 | | the rules above, with a factor of 15 | 44 / 72 | 211 | 34 | |
-| | **the rules above** | 32 / 52 | 213 | 30 | |
+| | a factor of 4 for all of the delay | 32 / 52 | 213 | 30 | |
 | 12 brokers, 11,000/s, delays of 0 to 50 ms | no ticks | 287 / 367 | 238 | 8 | |
 | | 4 ms | 283 / 352 | 253 | 9 | |
 | | 16 ms | 285 / 362 | 211 | 10 | |
@@ -59,4 +59,4 @@ The full setups at 40,000/s on an idle 32-vCPU machine (AMD EPYC), with the same
 
 **The guess that the gain would grow with the cluster was wrong here.** Contention had already lengthened the iterations, so there was little left to merge: 7.3 of the segments are the producers' writes, their
 answers and their acknowledgements. Ticks pay where the loops would otherwise iterate often, which is on machines of their own.
-The stand-in also fell behind by 7 s at the end of its ramp in that run, while its compilers were busy. So the full contention factor now returns above 1 ms of delay, and the shortest iteration rose from 0.25 to 0.4 ms.
+The stand-in also fell behind by 7 s at the end of its ramp in that run, while its compilers were busy. So did three later runs of that version. The full contention factor, which leaves the compilers their processors, now returns above 0.25 ms of delay, and the shortest iteration rose from 0.25 to 0.4 ms.

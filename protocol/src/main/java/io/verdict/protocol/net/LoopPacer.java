@@ -49,7 +49,7 @@ public final class LoopPacer {
   private static final int ROUND_TRIP_SAMPLE_COUNT = 64;
   private static final int ITERATIONS_PER_TICK = 16;
   private static final long MIN_TICKED_INTERVAL_NANOS = 400_000;
-  private static final long MAX_BURST_DELAY_NANOS = 1_000_000;
+  private static final long MAX_BURST_DELAY_NANOS = 250_000;
   private static final int INTERVAL_PER_BURST_DELAY = 4;
 
   /** A tick shortens only if its causes have fallen by this factor, so that it is stable. */
