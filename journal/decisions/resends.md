@@ -43,6 +43,12 @@ Refusals can hold a partition's writes for seconds, and that wait counts as a re
 so one lost request ended in `UNKNOWN`. `TransactionTest.keepsFlushOrderThroughErrorsLossAndResets` failed that way with 10 of 200 seeds. A commit request's timeout is now at most half of
 its call's remaining time, but at least 1 s, and all 200 pass. The budget still applies.
 
+## Writes that are still in transit
+
+On a slow uplink, timeouts queued further copies of a large record behind the first. With a transfer of 3 s the commit then depended on whether the change of gateway preceded the first timeout, by a few milliseconds.
+While more than 256 KiB are unacknowledged and only the standby has answered a probe, a timeout now resends nothing. The change of gateway still sends one copy. Avoiding that needs the socket's
+count of acknowledged bytes, which neither NIO nor the simulator offers, or progress reports from a gateway that holds a partial frame. Neither was built.
+
 ## Cold starts
 
 With a burst of 3 and 4 tokens per second, a cold cluster that was offered about 500 checkouts/s still got 4,000 to 5,000 writes/s through its gateways, and completed fewer than 100.

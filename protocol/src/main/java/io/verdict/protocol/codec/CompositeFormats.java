@@ -1,8 +1,8 @@
 package io.verdict.protocol.codec;
 
-import java.util.IdentityHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

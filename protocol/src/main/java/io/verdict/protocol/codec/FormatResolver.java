@@ -1,6 +1,5 @@
 package io.verdict.protocol.codec;
 
-import java.util.IdentityHashMap;
 import io.verdict.protocol.codec.CompositeFormats.EnumFormat;
 import io.verdict.protocol.codec.CompositeFormats.ListFormat;
 import io.verdict.protocol.codec.CompositeFormats.MapFormat;
@@ -14,6 +13,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;

@@ -50,7 +50,9 @@ public interface EventLoop extends Clock, Executor {
   /** Counts a client's request that could wait for a tick. It must be called on the loop. */
   default void recordArrival() {}
 
-  /** Reports a round trip to another node, which bounds the ticks. It must be called on the loop. */
+  /**
+   * Reports a round trip to another node, which bounds the ticks. It must be called on the loop.
+   */
   default void recordRoundTrip(long durationNanos) {}
 
   /**

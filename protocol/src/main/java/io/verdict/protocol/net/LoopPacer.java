@@ -94,8 +94,8 @@ public final class LoopPacer {
   }
 
   /**
-   * Records a round trip to another node. Where packets are scarce, they wait in the network and not
-   * for this loop's processor.
+   * Records a round trip to another node. Where packets are scarce, they wait in the network and
+   * not for this loop's processor.
    */
   public void recordRoundTrip(long durationNanos) {
     // One paused node must not lengthen the ticks.

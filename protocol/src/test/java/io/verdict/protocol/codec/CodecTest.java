@@ -1,6 +1,5 @@
 package io.verdict.protocol.codec;
 
-import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.verdict.protocol.InvariantViolation;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -95,7 +95,8 @@ class CodecTest {
   void codesVarintsOfEveryLength() {
     for (int bitCount = 0; bitCount < Long.SIZE; bitCount++) {
       long bit = 1L << bitCount;
-      for (long value : new long[] {bit, bit - 1, -bit, -bit - 1, 0x5A3C96E1D2B4780FL >> bitCount}) {
+      for (long value :
+          new long[] {bit, bit - 1, -bit, -bit - 1, 0x5A3C96E1D2B4780FL >> bitCount}) {
         ByteBuffer expected = ByteBuffer.allocate(20);
         long zigzag = value << 1 ^ value >> 63;
         for (; zigzag >>> 7 != 0; zigzag >>>= 7) {

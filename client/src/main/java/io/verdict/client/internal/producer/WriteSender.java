@@ -210,6 +210,7 @@ final class WriteSender {
       if (cause == RetryScheduler.Cause.TIMEOUT) {
         // A voting write times out with its commit request.
         if (writes.stream().noneMatch(write -> write.batch != null && write.commitPart == null)
+            || view.hasWritesInTransit()
             || !retries.tryAcquireResend(this)) {
           return true;
         }

@@ -44,6 +44,9 @@ public final class GatewayClient implements GatewayPool.Owner {
   /** Timeouts allow for a link of 10 MB/s. */
   private static final long TRANSFER_NANOS_PER_BYTE = 100;
 
+  /** Fewer unacknowledged bytes do not explain a late answer to a probe. */
+  private static final int MIN_BACKLOG_BYTES = 256 << 10;
+
   private static final int SLOW_UPLINK_FACTOR = 32;
   private static final long NEVER_CONFIRMED = Long.MIN_VALUE / 2;
 
@@ -248,6 +251,14 @@ public final class GatewayClient implements GatewayPool.Owner {
         pool.comparePaths(groupId, getBacklogNanos());
       }
     }
+  }
+
+  /**
+   * Returns whether a probe shows that earlier writes have not reached the gateway. A copy would
+   * only wait behind them, and a change of gateway resends them anyway.
+   */
+  public boolean hasWritesInTransit() {
+    return unacknowledgedBytes > MIN_BACKLOG_BYTES && pool.getBypassConnection() != null;
   }
 
   public void addUnacknowledgedBytes(long byteCount) {
