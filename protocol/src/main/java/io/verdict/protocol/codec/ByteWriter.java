@@ -214,7 +214,7 @@ public final class ByteWriter {
       size = start + 1;
     } else if (value >>> 56 == 0) {
       int byteCount = (Long.SIZE + 6 - Long.numberOfLeadingZeros(value)) / 7;
-      long continuationBits = CONTINUATION_BITS >>> Byte.SIZE * (Long.BYTES + 1 - byteCount);
+      long continuationBits = CONTINUATION_BITS >>> (Byte.SIZE * (Long.BYTES + 1 - byteCount));
       VARINT_WORD.set(array, start, spreadGroups(value) | continuationBits);
       size = start + byteCount;
     } else {
