@@ -25,11 +25,11 @@ import org.jspecify.annotations.Nullable;
  * each request is first authorized by the rules of the native protocol.
  */
 final class CommitApi {
-  /** Within this time of its arrival a request is passed to the producer, or refused. */
-  private static final long ADMISSION_TIMEOUT_MILLIS = 2_000;
-
-  /** Together with the admission, this stays below the 10 s of promise 1. */
+  /** After a prompt admission, the producer answers before the {@link CommitDeadline}. */
   private static final long COMMIT_TIMEOUT_MILLIS = 7_500;
+
+  /** Lets a late request be parsed, so that its refusal has a handle. */
+  private static final long MIN_ADMISSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A record's objects take as much heap as this many more bytes of the body would. */
   private static final int BODY_BYTES_PER_RECORD = 96;
@@ -57,11 +57,15 @@ final class CommitApi {
             .authenticateRequest(request)
             .thenCompose(principal -> authorizeParsing(principal, request));
     AtomicReference<@Nullable CommitRequest> parsed = new AtomicReference<>();
+    request.deadline().setHandleSource(() -> createHandle(parsed.get(), request));
     CompletableFuture<CommitRequest> authorized =
         authentication.thenComposeAsync(
             principal -> {
               CommitRequest commit = parseCommit(request);
               parsed.set(commit);
+              if (request.deadline().getAdmissionNanos() <= 0) {
+                throw HttpError.fromErrorCode(ErrorCode.OVERLOADED, "The request has waited too long for the node's HTTP thread");
+              }
               return authorizeCommit(principal, commit).thenApply(unused -> commit);
             },
             request.executor());
@@ -72,13 +76,13 @@ final class CommitApi {
                 partitions
                     .checkPartitions(authorized.join().records())
                     .thenApply(unused -> openProducer))
-        .orTimeout(ADMISSION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .orTimeout(Math.max(MIN_ADMISSION_NANOS, request.deadline().getAdmissionNanos()), TimeUnit.NANOSECONDS)
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(
                     failure instanceof TimeoutException
                         ? HttpError.createUnavailable(
-                            "The node found no quorum within " + ADMISSION_TIMEOUT_MILLIS + " ms")
+                            "The node found no quorum within " + CommitDeadline.ADMISSION_TIMEOUT_MILLIS + " ms")
                         : failure))
         .thenCompose(openProducer -> startCommit(openProducer, authorized.join(), request))
         .exceptionallyAsync(

@@ -1,5 +1,7 @@
 package io.verdict.server.http;
 
+import java.util.concurrent.ConcurrentHashMap;
+import io.netty.util.concurrent.EventExecutor;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -63,6 +65,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   private final Semaphore queryPermits = new Semaphore(MAX_PENDING_QUERIES);
   private final IdleConnections idleConnections = new IdleConnections();
   private final BodyBudget bodyBudget;
+  private final Map<EventExecutor, ThreadLag> lagsByThread = new ConcurrentHashMap<>();
 
   HttpServer(
       Function<Request, CompletableFuture<Response>> router,
@@ -92,13 +95,12 @@ public final class HttpServer extends ChannelInitializer<Channel> {
     Router router =
         new Router(node, new AccessControl(node, authenticator, hostNames), clientProperties);
     HttpServer server = new HttpServer(router::routeRequest, authenticator, memory);
-    ChannelFuture binding =
-        new ServerBootstrap()
-            .group(
-                new MultiThreadIoEventLoopGroup(
+    var threads = new MultiThreadIoEventLoopGroup(
                     Math.max(1, Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_THREAD),
                     new DefaultThreadFactory("http", true),
-                    NioIoHandler.newFactory()))
+                    NioIoHandler.newFactory());
+    threads.forEach(thread -> server.lagsByThread.put(thread, new ThreadLag(thread)));
+    ChannelFuture binding = new ServerBootstrap().group(threads)
             .channel(NioServerSocketChannel.class)
             .handler(
                 new ConnectionLimiter(
@@ -117,7 +119,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
 
   @Override
   protected void initChannel(Channel channel) {
-    ExchangeHandler exchange = new ExchangeHandler();
+    ExchangeHandler exchange = new ExchangeHandler(lagsByThread.computeIfAbsent(channel.eventLoop(), ThreadLag::new));
     if (authenticator != null) {
       SslHandler tls = new SslHandler(authenticator.getTls().createServerEngine());
       tls.setHandshakeTimeout(EXCHANGE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
@@ -172,8 +174,13 @@ public final class HttpServer extends ChannelInitializer<Channel> {
 
   /** Serves the requests of one connection, one at a time. */
   private final class ExchangeHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+    private final ThreadLag lag;
     private Future<?> timeout = CompletableFuture.completedFuture(null);
     private boolean requestPending;
+
+    ExchangeHandler(ThreadLag lag) {
+      this.lag = lag;
+    }
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
@@ -217,18 +224,21 @@ public final class HttpServer extends ChannelInitializer<Channel> {
               ByteBuffer.wrap(ByteBufUtil.getBytes(message.content())),
               context.pipeline().get(BodyAggregator.class).takeReservation(),
               tls == null ? null : tls.engine().getSession(),
-              context.executor());
-      handleRequest(request)
+              context.executor(),
+              new CommitDeadline(context.executor(), lag.getLagNanos()));
+      CompletableFuture<Response> result = handleRequest(request);
+      (request.isCommit() ? request.deadline().limitResponse(result) : result)
           .thenAcceptAsync(
-              response -> sendResponse(context, request, response), context.executor());
+              response -> sendResponse(context, request, response, result), context.executor());
     }
 
-    private void sendResponse(ChannelHandlerContext context, Request request, Response response) {
+    /** The request's memory is in use until {@code result} too is complete. */
+    private void sendResponse(ChannelHandlerContext context, Request request, Response response, CompletableFuture<Response> result) {
       context
           .writeAndFlush(response.toNettyResponse())
           .addListener(
               written -> {
-                request.memory().releaseMemory();
+                result.whenComplete((unused, failure) -> request.memory().releaseMemory());
                 requestPending = false;
                 if (context.channel().isActive()) {
                   idleConnections.addConnection(context.channel());

@@ -35,7 +35,8 @@ record Request(
     ByteBuffer body,
     BodyBudget.Reservation memory,
     @Nullable SSLSession tlsSession,
-    Executor executor) {
+    Executor executor,
+    CommitDeadline deadline) {
   private static final Pattern JSON_TYPE = Pattern.compile("(?i)application/json\\s*(;.*)?");
   private static final int MAX_PARAMETER_COUNT = 16;
   private static final String INVALID_ENCODING = "The query and the body must be UTF-8";

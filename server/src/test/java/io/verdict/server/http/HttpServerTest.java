@@ -1,5 +1,7 @@
 package io.verdict.server.http;
 
+import io.verdict.server.runtime.MemoryBudget;
+import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -63,6 +65,25 @@ class HttpServerTest {
 
     assertThat(readOutput()).isEmpty();
     assertThat(channel.isOpen()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void answersWithinTenSecondsOfTheArrivalIfItsThreadStalls(int stallSeconds) {
+    channel.freezeTime();
+    // The request waits in its socket during the first stall, and its response during the second.
+    channel.advanceTimeBy(stallSeconds, TimeUnit.SECONDS);
+    sendBody("{}");
+    channel.advanceTimeBy(9_900 - 2_000 * stallSeconds, TimeUnit.MILLISECONDS);
+    channel.runScheduledPendingTasks();
+    channel.runPendingTasks();
+
+    assertThat(readOutput()).startsWith("HTTP/1.1 202").contains("UNKNOWN", "UNAVAILABLE");
+    MemoryBudget budget = memory.getBudget(MemoryUse.HTTP_COMMITS);
+    assertThat(budget.getUsedBytes()).as("the commit continues").isPositive();
+    response.complete(Response.createJson(200, "late"));
+    assertThat(readOutput()).isEmpty();
+    assertThat(budget.getUsedBytes()).isZero();
   }
 
   @Test

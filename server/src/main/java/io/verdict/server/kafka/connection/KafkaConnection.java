@@ -275,7 +275,7 @@ public final class KafkaConnection {
     }
   }
 
-  /** Continues a request that has waited for its quota. */
+  /** Continues a request that has waited for its quota or for the window. */
   void resumeRequest(KafkaRequest request, Runnable continuation) {
     if (isClosed) {
       request.completeRequest();

@@ -1,5 +1,6 @@
 package io.verdict.server.kafka.connection;
 
+import io.verdict.server.runtime.MemoryUse;
 import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.ClusterMetadata;
@@ -30,6 +31,7 @@ public final class KafkaLoop {
   public final ShardClient shards;
   public final CurrentTransactionReader currentTransactions;
   final PauseDetector pauses;
+  final ProduceWindow produceWindow;
   public final TransactionCoordinators coordinators;
 
   private final LoopContext context;
@@ -65,6 +67,10 @@ public final class KafkaLoop {
     this.shards = new ShardClient(context);
     this.currentTransactions = new CurrentTransactionReader(context.loop(), shards);
     this.coordinators = new TransactionCoordinators(context.cluster().getMetadata());
+    // The grants fall to their minimum once half of the memory for writes is in use.
+    long maxWindowBytes = context.getBudget(MemoryUse.WRITES).getLimitBytes() / 4 / context.loopCount();
+    this.produceWindow =
+        new ProduceWindow(context.loop(), context.memory().getCreditPoolBytes(), maxWindowBytes, node::hasBulkBacklog);
     this.pauses = new PauseDetector(context);
     registerHandler(ApiKeys.API_VERSIONS, 0, 5, new ApiVersionsHandler(this));
     ClientAuthentication.registerHandlers(this);

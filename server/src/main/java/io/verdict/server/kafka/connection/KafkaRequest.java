@@ -36,6 +36,7 @@ public final class KafkaRequest {
 
   private final KafkaConnection connection;
   private final RequestHeader header;
+  private ProduceWindow.@Nullable Ticket ticket;
   private boolean isComplete;
   private @Nullable ByteBuffer response;
   private Consumer<ApiMessage> responseEditor = data -> {};
@@ -112,6 +113,10 @@ public final class KafkaRequest {
     return header.apiVersion();
   }
 
+  void setTicket(ProduceWindow.Ticket ticket) {
+    this.ticket = ticket;
+  }
+
   /** Lets {@code editor} change the handler's response before it is sent. */
   void setResponseEditor(Consumer<ApiMessage> editor) {
     responseEditor = editor;
@@ -125,7 +130,7 @@ public final class KafkaRequest {
   void sendResponse(ApiMessage data, short version) {
     responseEditor.accept(data);
     if (data instanceof ProduceResponseData produce) {
-      produce.setThrottleTimeMs(connection.throttle.getThrottleMillis(this));
+      produce.setThrottleTimeMs(Math.max(connection.throttle.getThrottleMillis(this), ticket == null ? 0 : ticket.getThrottleMillis()));
     }
     encodeResponse(
         cache -> data.size(cache, version), (output, cache) -> data.write(output, cache, version));
@@ -173,6 +178,9 @@ public final class KafkaRequest {
   public void completeRequest() {
     InvariantViolation.check(!isComplete, "A Kafka request was answered twice");
     isComplete = true;
+    if (ticket != null) {
+      ticket.releaseBytes();
+    }
     connection.processRequests();
   }
 

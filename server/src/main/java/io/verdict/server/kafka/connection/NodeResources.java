@@ -1,5 +1,6 @@
 package io.verdict.server.kafka.connection;
 
+import io.verdict.server.partition.Broker;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.server.runtime.MemoryBudget;
 import io.verdict.server.runtime.MemoryUse;
@@ -40,6 +41,17 @@ public final class NodeResources {
 
   public KafkaLoop getLoop(int loopIndex) {
     return Objects.requireNonNull(loops.get(loopIndex));
+  }
+
+  boolean hasBulkBacklog() {
+    for (int index = 0; index < loops.length(); index++) {
+      KafkaLoop loop = loops.get(index);
+      Broker broker = loop == null ? null : loop.getBroker();
+      if (broker != null && broker.getWriteHandler().hasBulkBacklog()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public boolean hasAllLoops() {

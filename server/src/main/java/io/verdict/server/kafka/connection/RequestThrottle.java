@@ -1,5 +1,8 @@
 package io.verdict.server.kafka.connection;
 
+import io.verdict.server.partition.write.RequestBudget;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
 import io.verdict.protocol.metadata.QuotaEntity;
@@ -14,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Meters one connection's Produce requests and Fetch responses, and applies its quotas. A request
  * waits while its bucket is in debt, so neither a new connection nor a client that ignores the
- * response's throttle time evades it.
+ * response's throttle time evades it. A Produce request then waits for the {@link ProduceWindow}.
  */
 final class RequestThrottle {
   /** How soon a waiting request notices a changed quota. */
@@ -46,14 +49,48 @@ final class RequestThrottle {
               () -> connection.resumeRequest(request, () -> startRequest(request, data, handler)));
       return;
     }
-    if (request.getHeader().apiKey() == ApiKeys.PRODUCE) {
+    if (data instanceof ProduceRequestData produce) {
       recordBytes(request, bucket, request.getSizeBytes(), 0);
+      ProduceWindow.Ticket ticket = createTicket(request, produce);
+      request.setTicket(ticket);
+      isWaiting = !ticket.isStarted();
+      if (isWaiting) {
+        ticket.awaitStart(
+            request.getSizeBytes(),
+            () ->
+                connection.resumeRequest(
+                    request,
+                    () -> {
+                      isWaiting = false;
+                      handler.run();
+                    }));
+        return;
+      }
     } else if (bucket != null && data instanceof FetchRequestData fetch) {
       // A larger response would make the next request wait until it times out.
       fetch.setMaxBytes((int) Math.min(fetch.maxBytes(), bucket.bytesPerSecond()));
       fetch.setMinBytes(Math.min(fetch.minBytes(), fetch.maxBytes()));
     }
     handler.run();
+  }
+
+  /** The window keeps the least grant, so each request samples only its first partition. */
+  private ProduceWindow.Ticket createTicket(KafkaRequest request, ProduceRequestData produce) {
+    int batchCount = 0;
+    int groupId = PartitionKey.NO_GROUP;
+    for (TopicProduceData topic : produce.topicData()) {
+      if (batchCount == 0 && !topic.partitionData().isEmpty()) {
+        groupId =
+            new PartitionKey(topic.name(), topic.topicId(), topic.partitionData().get(0).index())
+                .findGroupId(loop.getMetadata());
+      }
+      batchCount += topic.partitionData().size();
+    }
+    return loop.produceWindow.createTicket(
+        Ints.saturatedCast(request.getSizeBytes() + (long) RequestBudget.OVERHEAD_BYTES * batchCount),
+        groupId == PartitionKey.NO_GROUP ? 0 : loop.getContext().cluster().getReducedCreditMillis(groupId),
+        // A producer that gets no response may close, which would discard its waiting requests.
+        /* mayWait= */ produce.acks() != 0);
   }
 
   void recordFetchResponse(KafkaRequest request, int byteCount) {

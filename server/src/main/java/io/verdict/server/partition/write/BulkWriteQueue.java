@@ -11,12 +11,26 @@ final class BulkWriteQueue {
   /** Two seconds at the least rate. More would fill the memory for all Kafka requests. */
   private static final int MAX_QUEUED_BYTES = 16 << 20;
 
+  /** From here on, further requests wait in their connections. */
+  private static final int BACKLOG_BYTES = MAX_QUEUED_BYTES / 4;
+
   private final BackgroundQueue background;
   private final Int2IntHashMap queuedCountByGroup = new Int2IntHashMap(0);
   private long queuedBytes;
+  private volatile boolean hasBacklog;
 
   BulkWriteQueue(BackgroundQueue background) {
     this.background = background;
+  }
+
+  /** Any thread may call it. */
+  boolean hasBacklog() {
+    return hasBacklog;
+  }
+
+  private void addBytes(int byteCount) {
+    queuedBytes += byteCount;
+    hasBacklog = queuedBytes > BACKLOG_BYTES;
   }
 
   void submitWrite(int groupId, int batchBytes, Runnable write) {
@@ -27,7 +41,7 @@ final class BulkWriteQueue {
     }
     int sizeBytes = batchBytes + RequestBudget.OVERHEAD_BYTES;
     queuedCountByGroup.put(groupId, queuedCount + 1);
-    queuedBytes += sizeBytes;
+    addBytes(sizeBytes);
     background.submitTask(
         BackgroundQueue.Kind.BULK_WRITE,
         /* rank= */ 0,
@@ -37,7 +51,7 @@ final class BulkWriteQueue {
           if (remainingCount > 0) {
             queuedCountByGroup.put(groupId, remainingCount);
           }
-          queuedBytes -= sizeBytes;
+          addBytes(-sizeBytes);
           write.run();
         });
     while (queuedBytes > MAX_QUEUED_BYTES) {

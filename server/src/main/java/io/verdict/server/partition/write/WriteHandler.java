@@ -99,6 +99,11 @@ public final class WriteHandler {
         groupId, batch.length, () -> admitKafkaBatch(groupId, batch, rules, onComplete));
   }
 
+  /** Returns whether Kafka connections should hold back their writes. Any thread may call it. */
+  public boolean hasBulkBacklog() {
+    return bulkWrites.hasBacklog();
+  }
+
   private void admitKafkaBatch(
       int groupId, byte[] batch, SequenceRules rules, WriteCallback onComplete) {
     admitRequest(
