@@ -1,5 +1,9 @@
 package io.verdict.cli;
 
+import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.apache.kafka.clients.admin.Admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -92,6 +96,36 @@ class HttpCommitIT {
       assertThat(stored.timestamp()).isEqualTo(7);
       assertThat(stored.headers().lastHeader("é").value()).containsExactly(0x80);
     }
+  }
+
+  @Test
+  void refusesAndListsARequesterAboveItsQuota() throws Exception {
+    try (Admin admin = Admin.create(cluster.createClientProperties())) {
+      setQuota(admin, 100.0);
+      try {
+        String record = "'topic': 'orders', 'value': '%s'".formatted("v".repeat(10_000));
+        Reply refused =
+            await()
+                .atMost(TIMEOUT)
+                .until(() -> broker.commitRecord(UUID.randomUUID().toString(), record), reply -> reply.body().contains("producer_byte_rate"));
+        assertUnknown(refused, "OVERLOADED");
+      } finally {
+        setQuota(admin, null);
+      }
+    }
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> {
+              broker.commitRecord(UUID.randomUUID().toString(), ORDER);
+              assertThat(cluster.runClientCommand("clients").output()).containsPattern("User:ANONYMOUS +http");
+            });
+  }
+
+  private static void setQuota(Admin admin, @Nullable Double bytesPerSecond) throws Exception {
+    var entity = new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, "http"));
+    var change = new ClientQuotaAlteration.Op("producer_byte_rate", bytesPerSecond);
+    admin.alterClientQuotas(List.of(new ClientQuotaAlteration(entity, List.of(change)))).all().get();
   }
 
   @Test

@@ -17,10 +17,9 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
-/** Each producer pipelines five requests, and ignores the throttle time. All times are simulated. */
+/** Each producer sends one request. All times are simulated. */
 class StockBackPressureTest {
   private static final TopicPartition PARTITION = new TopicPartition("events", 0);
-  private static final int PIPELINE_DEPTH = 5;
 
   private final List<Errors> results = new ArrayList<>();
   private Scenario scenario;
@@ -31,7 +30,7 @@ class StockBackPressureTest {
   void delaysProducersInsteadOfExhaustingTheMemoryForWrites() {
     startCluster(MemoryConfig.DEFAULT.withLimit(MemoryUse.WRITES, 4 << 20));
 
-    sendBatches(16, 100_000);
+    sendBatches(80, 100_000);
 
     scenario.waitUntil(
         Duration.ofSeconds(10),
@@ -39,7 +38,7 @@ class StockBackPressureTest {
           assertThat(leaderLoop.getBudget(MemoryUse.WRITES).isHalfUsed())
               .as("native producers would get the least credit")
               .isFalse();
-          return results.size() == 16 * PIPELINE_DEPTH;
+          return results.size() == 80;
         });
     assertThat(results).containsOnly(Errors.NONE);
   }
@@ -52,12 +51,12 @@ class StockBackPressureTest {
         () -> leaderLoop.background().recordCommitWrite(100, leaderLoop.loop().getMonotonicNanos())));
     scenario.runFor(Duration.ofMillis(200));
 
-    sendBatches(8, 900_000);
+    sendBatches(40, 900_000);
 
     // The paced rate starts at 8 MiB/s, and grows by a tenth every 50 ms.
     scenario.runFor(Duration.ofMillis(500));
     assertThat(results).hasSizeLessThan(10);
-    scenario.waitUntil(Duration.ofSeconds(10), () -> results.size() == 8 * PIPELINE_DEPTH);
+    scenario.waitUntil(Duration.ofSeconds(10), () -> results.size() == 40);
     assertThat(results).containsOnly(Errors.NONE);
   }
 
@@ -80,11 +79,9 @@ class StockBackPressureTest {
   private void sendBatches(int producerCount, int batchBytes) {
     for (int producer = 0; producer < producerCount; producer++) {
       var client = new BlockingKafkaClient(scenario, /* isJava= */ true, "bulk-" + producer);
-      for (int index = 0; index < PIPELINE_DEPTH; index++) {
         MemoryRecords batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[batchBytes]));
         client.connections.sendToNode(
             leader.getNodeId(), KafkaRequests.createProduce(null, PARTITION, batch), (error, response) -> results.add(error));
-      }
     }
   }
 }

@@ -84,6 +84,7 @@ public final class ClientConfig {
   private final List<Address> bootstrapAddresses;
   private final @Nullable Credentials credentials;
   private BrokerExclusion brokerExclusion = broker -> false;
+  private boolean isNodeClient;
 
   /** Throws {@link IllegalArgumentException} for an unknown, repeated or invalid property. */
   public ClientConfig(Map<?, ?> source) {
@@ -92,6 +93,7 @@ public final class ClientConfig {
       if (name.equals(BrokerExclusion.PROPERTY_NAME)
           && entry.getValue() instanceof BrokerExclusion exclusion) {
         brokerExclusion = exclusion;
+        isNodeClient = true;
         continue;
       }
       boolean isForSerializer = SerializerProperties.isSerializerProperty(name);
@@ -128,6 +130,11 @@ public final class ClientConfig {
   /** Returns null for PLAINTEXT. */
   public @Nullable Credentials getCredentials() {
     return credentials;
+  }
+
+  /** Returns whether this client runs inside a node, which alone sets a broker exclusion. */
+  public boolean isNodeClient() {
+    return isNodeClient;
   }
 
   public BrokerExclusion getBrokerExclusion() {

@@ -1,5 +1,6 @@
 package io.verdict.protocol.message;
 
+import org.jspecify.annotations.Nullable;
 import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.transaction.TransactionId;
@@ -42,6 +43,19 @@ public sealed interface GatewayMessage extends Message {
       @TaggedField(0) List<CreditGrant> grants,
       @TaggedField(1) long poolShareBytes)
       implements GatewayMessage {}
+
+  /**
+   * Follows a probe, with the bytes of the batches that the producer has sent since its last
+   * report. Wire version 4.
+   *
+   * @param clientId null unless the application has set {@code client.id}
+   */
+  @Tag(70)
+  record ReportTraffic(@Nullable String clientId, int writtenBytes) implements GatewayMessage {}
+
+  /** Answers {@link ReportTraffic} if a quota applies. The producer pauses for the given time. */
+  @Tag(71)
+  record QuotaStatus(long bytesPerSecond, int throttleMillis) implements GatewayMessage {}
 
   /** The credit time of one event loop; see {@link io.verdict.protocol.timing.CreditTiming}. */
   record CreditGrant(int nodeId, int loopIndex, int loopCount, int creditMillis) {

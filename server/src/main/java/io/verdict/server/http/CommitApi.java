@@ -1,5 +1,6 @@
 package io.verdict.server.http;
 
+import io.verdict.server.kafka.connection.CommitQuotas;
 import io.verdict.client.Outcome;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.ErrorCode;
@@ -36,11 +37,13 @@ final class CommitApi {
 
   private final ObservedNode node;
   private final AccessControl access;
+  private final CommitQuotas quotas;
   private final PartitionChecker partitions;
   private final Map<String, Object> producerProperties;
   private @Nullable CompletableFuture<VerdictProducer<byte[], byte[]>> producer;
 
-  CommitApi(ObservedNode node, AccessControl access, Map<String, Object> clientProperties) {
+  CommitApi(ObservedNode node, AccessControl access, Map<String, Object> clientProperties, CommitQuotas quotas) {
+    this.quotas = quotas;
     this.node = node;
     this.access = access;
     partitions = new PartitionChecker(node::queryMetadata);
@@ -66,7 +69,7 @@ final class CommitApi {
               if (request.deadline().getAdmissionNanos() <= 0) {
                 throw HttpError.fromErrorCode(ErrorCode.OVERLOADED, "The request has waited too long for the node's HTTP thread");
               }
-              return authorizeCommit(principal, commit).thenApply(unused -> commit);
+              return authorizeCommit(principal, commit).thenCompose(unused -> chargeQuota(principal, request)).thenApply(unused -> commit);
             },
             request.executor());
     return authorized
@@ -159,6 +162,18 @@ final class CommitApi {
                 .map(ProducerRecord::topic)
                 .distinct()
                 .toArray(String[]::new)));
+  }
+
+  private CompletableFuture<Void> chargeQuota(String principal, Request request) {
+    int bodyBytes = request.body().remaining();
+    return node.queryFirstLoop(loop -> quotas.admitHttpCommit(loop.context(), principal, bodyBytes))
+        .thenAccept(
+            throttleMillis -> {
+              if (throttleMillis > 0) {
+                throw HttpError.fromErrorCode(
+                    ErrorCode.OVERLOADED, "The quota producer_byte_rate is exceeded for " + throttleMillis + " ms more");
+              }
+            });
   }
 
   /** A node of an earlier release would answer a retry that lacks the field with status 400. */

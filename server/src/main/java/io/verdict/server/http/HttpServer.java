@@ -1,5 +1,6 @@
 package io.verdict.server.http;
 
+import io.verdict.server.kafka.connection.NodeResources;
 import java.util.concurrent.ConcurrentHashMap;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.bootstrap.ServerBootstrap;
@@ -90,10 +91,11 @@ public final class HttpServer extends ChannelInitializer<Channel> {
       List<String> hostNames,
       Map<String, Object> clientProperties,
       ClientLimits clientLimits,
-      NodeMemory memory)
+      NodeResources resources)
       throws IOException {
     Router router =
-        new Router(node, new AccessControl(node, authenticator, hostNames), clientProperties);
+        new Router(node, new AccessControl(node, authenticator, hostNames), clientProperties, resources.commitQuotas);
+    NodeMemory memory = resources.memory;
     HttpServer server = new HttpServer(router::routeRequest, authenticator, memory);
     var threads = new MultiThreadIoEventLoopGroup(
                     Math.max(1, Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_THREAD),

@@ -1,5 +1,6 @@
 package io.verdict.server.http;
 
+import io.verdict.server.kafka.connection.CommitQuotas;
 import com.google.common.base.Suppliers;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.security.Operation;
@@ -40,9 +41,9 @@ final class Router {
           "/openapi.yaml",
           Response.readResource("openapi.yaml", "application/yaml"));
 
-  Router(ObservedNode node, AccessControl access, Map<String, Object> clientProperties) {
+  Router(ObservedNode node, AccessControl access, Map<String, Object> clientProperties, CommitQuotas quotas) {
     admin = Suppliers.memoize(() -> openAdmin(clientProperties));
-    commits = new CommitApi(node, access, clientProperties);
+    commits = new CommitApi(node, access, clientProperties, quotas);
     this.node = node;
     this.access = access;
     readiness = new ReadinessProbe(node);

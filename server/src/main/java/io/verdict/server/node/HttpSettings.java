@@ -87,6 +87,6 @@ public final class HttpSettings {
         hostNames,
         clientProperties,
         clientLimits,
-        node.getKafkaNode().getResources().memory);
+        node.getKafkaNode().getResources());
   }
 }

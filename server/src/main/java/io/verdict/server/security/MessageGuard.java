@@ -1,5 +1,6 @@
 package io.verdict.server.security;
 
+import io.verdict.protocol.message.GatewayMessage.ReportTraffic;
 import static io.verdict.protocol.security.Operation.ALTER;
 import static io.verdict.protocol.security.Operation.ALTER_CONFIGS;
 import static io.verdict.protocol.security.Operation.CREATE;
@@ -115,7 +116,7 @@ public final class MessageGuard {
     // These reveal the nodes only; the publisher applies MetadataFilter to a subscription.
     allowAuthenticated(
         GetDescription.class, Ping.class, Subscribe.class, Poll.class, GetNodeStatus.class);
-    allowAuthenticated(GetNodeHealth.class, GetGroupStates.class, CallReport.class);
+    allowAuthenticated(GetNodeHealth.class, GetGroupStates.class, CallReport.class, ReportTraffic.class);
     // The broker or shard checks these against the principal that opened the producer epoch.
     allowAuthenticated(
         ProducerPing.class,

@@ -141,12 +141,12 @@ public final class ProducerCredits {
   }
 
   boolean hasTotalCredit() {
-    return hasCredit(total);
+    return hasCredit(total) && !view.getQuota().isThrottled(clock.getMonotonicNanos());
   }
 
   /** Returns an account without credit that a call with {@code records} needs, or null. */
   @Nullable CreditAccount findShortage(int shard, List<SerializedRecord> records) {
-    if (!hasCredit(total)) {
+    if (!hasTotalCredit()) {
       return total;
     }
     if (!hasCredit(shards.get(shard))) {
@@ -222,12 +222,15 @@ public final class ProducerCredits {
   void chargeFlush(TransactionState transaction, List<Write> writes) {
     List<Charge> charges = transaction.progress.charges;
     long totalBytes = FIXED_COST_BYTES;
+    long batchBytes = 0;
     for (Write write : writes) {
       long costBytes =
           requireNonNull(write.batch).length + (long) FIXED_COST_BYTES * write.recordIndexes.length;
       addCharge(charges, getLeaderAccount(write.groupId), costBytes);
       totalBytes += costBytes;
+      batchBytes += write.batch.length;
     }
+    view.getQuota().chargeBytes(batchBytes, clock.getMonotonicNanos());
     addCharge(charges, shards.get(transaction.id.shard()), totalBytes);
     addCharge(charges, total, totalBytes);
   }

@@ -1,5 +1,7 @@
 package io.verdict.client.internal.routing;
 
+import io.verdict.protocol.message.GatewayMessage.QuotaStatus;
+import io.verdict.protocol.message.GatewayMessage.ReportTraffic;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -76,6 +78,11 @@ public final class GatewayClient implements GatewayPool.Owner {
 
   private final EventLoop loop;
   private final BrokerExclusion brokerExclusion;
+  private final ProducerQuota quota;
+
+  /** A node applies the quota of each HTTP requester instead. */
+  private final boolean isExemptFromQuota;
+
   private final MetadataFollower follower;
   private final GatewayPool pool;
   private final EventLoop.Timer timer;
@@ -98,6 +105,8 @@ public final class GatewayClient implements GatewayPool.Owner {
     this.listener = listener;
     follower = new MetadataFollower(loop.getSharedInstance(SharedImages.class, SharedImages::new));
     brokerExclusion = config.getBrokerExclusion();
+    quota = new ProducerQuota(config.getCustomClientId());
+    isExemptFromQuota = config.isNodeClient();
     maxLeaderConnections = config.getLong("max.leader.connections");
     retries =
         new RetryScheduler(
@@ -237,6 +246,20 @@ public final class GatewayClient implements GatewayPool.Owner {
     }
   }
 
+  public ProducerQuota getQuota() {
+    return quota;
+  }
+
+  private void reportTraffic() {
+    Connection gateway = pool.getActiveConnection();
+    if (!isExemptFromQuota && gateway != null && gateway.supportsVersion(Versions.V4) && canSend()) {
+      ReportTraffic report = quota.takeReport();
+      if (report != null) {
+        gateway.send(report);
+      }
+    }
+  }
+
   /** Returns a table of requests to the leaders of their groups. */
   public <K, V> RequestTable<K, V> createRequestTable() {
     return new RequestTable<>(
@@ -276,6 +299,11 @@ public final class GatewayClient implements GatewayPool.Owner {
   public void receiveMessage(Message message, boolean isFromActiveGateway) {
     if (message instanceof GatewayStatus status) {
       applyStatus(status);
+      if (!quota.hasReported()) {
+        reportTraffic();
+      }
+    } else if (message instanceof QuotaStatus status) {
+      quota.applyStatus(status, loop.getMonotonicNanos());
     } else if (message instanceof RoutesChanged routes) {
       if (isFromActiveGateway) {
         IntHashSet groupIds = new IntHashSet();
@@ -400,6 +428,7 @@ public final class GatewayClient implements GatewayPool.Owner {
       return;
     }
     lastProbeNanos = nowNanos;
+    reportTraffic();
     listener.onGatewayProbe();
   }
 }

@@ -1,5 +1,6 @@
 package io.verdict.server.kafka.connection;
 
+import io.verdict.protocol.message.GatewayMessage.ReportTraffic;
 import io.verdict.server.runtime.MemoryUse;
 import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.log.GroupIds;
@@ -74,6 +75,7 @@ public final class KafkaLoop {
     this.pauses = new PauseDetector(context);
     registerHandler(ApiKeys.API_VERSIONS, 0, 5, new ApiVersionsHandler(this));
     ClientAuthentication.registerHandlers(this);
+    context.dispatcher().register(ReportTraffic.class, (producer, report) -> node.commitQuotas.handleReport(context, producer, report));
   }
 
   /** Serves and advertises the versions from {@code minVersion} to {@code maxVersion}. */

@@ -21,6 +21,7 @@ public final class NodeResources {
   public final MemoryBudget responseBudget;
 
   final QuotaBuckets quotaBuckets = new QuotaBuckets();
+  public final CommitQuotas commitQuotas = new CommitQuotas(quotaBuckets);
 
   private final AtomicReferenceArray<@Nullable KafkaLoop> loops;
   private final AtomicInteger startedLoopCount = new AtomicInteger();
