@@ -18,6 +18,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Batched replication](decisions/batched-replication.md)
 - [Isolating the client's libraries](decisions/client-isolation.md)
 - [Commits have priority over bulk work](decisions/commit-priority.md)
+- [Back pressure for Kafka's producers](decisions/stock-back-pressure.md)
 - [The commit protocol and the storage of outcomes](decisions/commit-protocol.md)
 - [Relaying commits through brokers](decisions/commit-relay.md)
 - [Compaction](decisions/compaction.md)

@@ -14,7 +14,7 @@ reads for a replica that is being added, and compaction's reads.
 - A loop with under 100 transactional writes per second has no limit, so a cluster that only ingests loses nothing.
 - Disk reads shrink to 128 KiB, and the one with the least lag starts first. A live consumer that has just left the cache therefore passes the replays.
 - A voter's catch-up is not paced, nor is the refill of a replaced disk. The next failure would otherwise cost the quorum. [Pacing it](../experiments/failover-timelines.md#a-returning-zone) gained little.
-- At most 16 MiB of writes wait on a loop. More would fill the memory that all Kafka requests share, so a few dozen bulk producers need a quota.
+- At most 16 MiB of writes wait on a loop. More would fill the memory that all Kafka requests share, so further requests [wait in their connections](stock-back-pressure.md).
 
 | Option | Why not |
 |---|---|

@@ -1,9 +1,5 @@
 package io.verdict.cli;
 
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.common.quota.ClientQuotaAlteration;
-import org.apache.kafka.common.quota.ClientQuotaEntity;
-import org.apache.kafka.clients.admin.Admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -22,10 +18,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -107,7 +107,9 @@ class HttpCommitIT {
         Reply refused =
             await()
                 .atMost(TIMEOUT)
-                .until(() -> broker.commitRecord(UUID.randomUUID().toString(), record), reply -> reply.body().contains("producer_byte_rate"));
+                .until(
+                    () -> broker.commitRecord(UUID.randomUUID().toString(), record),
+                    reply -> reply.body().contains("producer_byte_rate"));
         assertUnknown(refused, "OVERLOADED");
       } finally {
         setQuota(admin, null);
@@ -118,14 +120,18 @@ class HttpCommitIT {
         .untilAsserted(
             () -> {
               broker.commitRecord(UUID.randomUUID().toString(), ORDER);
-              assertThat(cluster.runClientCommand("clients").output()).containsPattern("User:ANONYMOUS +http");
+              assertThat(cluster.runClientCommand("clients").output())
+                  .containsPattern("User:ANONYMOUS +http");
             });
   }
 
   private static void setQuota(Admin admin, @Nullable Double bytesPerSecond) throws Exception {
     var entity = new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, "http"));
     var change = new ClientQuotaAlteration.Op("producer_byte_rate", bytesPerSecond);
-    admin.alterClientQuotas(List.of(new ClientQuotaAlteration(entity, List.of(change)))).all().get();
+    admin
+        .alterClientQuotas(List.of(new ClientQuotaAlteration(entity, List.of(change))))
+        .all()
+        .get();
   }
 
   @Test

@@ -46,9 +46,18 @@ class StockBackPressureTest {
   @Test
   void pacesBulkProducersWithMoreInFlightThanTheLoopQueues() {
     startCluster(MemoryConfig.DEFAULT);
-    leaderLoop.loop().execute(() -> leaderLoop.loop().scheduleRepeating(
-        Duration.ofMillis(1).toNanos(),
-        () -> leaderLoop.background().recordCommitWrite(100, leaderLoop.loop().getMonotonicNanos())));
+    leaderLoop
+        .loop()
+        .execute(
+            () ->
+                leaderLoop
+                    .loop()
+                    .scheduleRepeating(
+                        Duration.ofMillis(1).toNanos(),
+                        () ->
+                            leaderLoop
+                                .background()
+                                .recordCommitWrite(100, leaderLoop.loop().getMonotonicNanos())));
     scenario.runFor(Duration.ofMillis(200));
 
     sendBatches(40, 900_000);
@@ -65,23 +74,35 @@ class StockBackPressureTest {
     ComponentConfigs components =
         new ComponentConfigs(
             StorageConfig.createForHeap(memory.heapBytes()),
-            defaults.raft(), defaults.controller(), defaults.coordinator(), defaults.broker(), memory);
+            defaults.raft(),
+            defaults.controller(),
+            defaults.coordinator(),
+            defaults.broker(),
+            memory);
     scenario = Scenario.startCluster(new ClusterPlan(1, 3, 0, 1, 1, components));
     new BlockingKafkaClient(scenario, /* isJava= */ true)
-        .callNode(scenario.cluster.brokers.get(0), KafkaRequests.createTopicCreation(PARTITION.topic()));
+        .callNode(
+            scenario.cluster.brokers.get(0), KafkaRequests.createTopicCreation(PARTITION.topic()));
     scenario.runFor(Duration.ofSeconds(2));
     int groupId = scenario.cluster.getMetadata().getTopic(PARTITION.topic()).groupIds()[0];
     leader = scenario.cluster.findLeader(groupId);
     leaderLoop =
-        leader.getLoops().stream().map(loop -> loop.context()).filter(context -> context.ownsGroup(groupId)).findFirst().orElseThrow();
+        leader.getLoops().stream()
+            .map(loop -> loop.context())
+            .filter(context -> context.ownsGroup(groupId))
+            .findFirst()
+            .orElseThrow();
   }
 
   private void sendBatches(int producerCount, int batchBytes) {
     for (int producer = 0; producer < producerCount; producer++) {
       var client = new BlockingKafkaClient(scenario, /* isJava= */ true, "bulk-" + producer);
-        MemoryRecords batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[batchBytes]));
-        client.connections.sendToNode(
-            leader.getNodeId(), KafkaRequests.createProduce(null, PARTITION, batch), (error, response) -> results.add(error));
+      MemoryRecords batch =
+          MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[batchBytes]));
+      client.connections.sendToNode(
+          leader.getNodeId(),
+          KafkaRequests.createProduce(null, PARTITION, batch),
+          (error, response) -> results.add(error));
     }
   }
 }

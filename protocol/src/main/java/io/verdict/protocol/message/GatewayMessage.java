@@ -1,11 +1,11 @@
 package io.verdict.protocol.message;
 
-import org.jspecify.annotations.Nullable;
 import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The path of a native producer, which reaches all leaders through one node: its gateway. Nested

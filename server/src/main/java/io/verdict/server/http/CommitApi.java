@@ -1,6 +1,5 @@
 package io.verdict.server.http;
 
-import io.verdict.server.kafka.connection.CommitQuotas;
 import io.verdict.client.Outcome;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.ErrorCode;
@@ -10,6 +9,7 @@ import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import io.verdict.protocol.transaction.KeyHandle;
 import io.verdict.protocol.transaction.Limits;
+import io.verdict.server.kafka.connection.CommitQuotas;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
@@ -42,7 +42,11 @@ final class CommitApi {
   private final Map<String, Object> producerProperties;
   private @Nullable CompletableFuture<VerdictProducer<byte[], byte[]>> producer;
 
-  CommitApi(ObservedNode node, AccessControl access, Map<String, Object> clientProperties, CommitQuotas quotas) {
+  CommitApi(
+      ObservedNode node,
+      AccessControl access,
+      Map<String, Object> clientProperties,
+      CommitQuotas quotas) {
     this.quotas = quotas;
     this.node = node;
     this.access = access;
@@ -67,9 +71,13 @@ final class CommitApi {
               CommitRequest commit = parseCommit(request);
               parsed.set(commit);
               if (request.deadline().getAdmissionNanos() <= 0) {
-                throw HttpError.fromErrorCode(ErrorCode.OVERLOADED, "The request has waited too long for the node's HTTP thread");
+                throw HttpError.fromErrorCode(
+                    ErrorCode.OVERLOADED,
+                    "The request has waited too long for the node's HTTP thread");
               }
-              return authorizeCommit(principal, commit).thenCompose(unused -> chargeQuota(principal, request)).thenApply(unused -> commit);
+              return authorizeCommit(principal, commit)
+                  .thenCompose(unused -> chargeQuota(principal, request))
+                  .thenApply(unused -> commit);
             },
             request.executor());
     return authorized
@@ -79,13 +87,17 @@ final class CommitApi {
                 partitions
                     .checkPartitions(authorized.join().records())
                     .thenApply(unused -> openProducer))
-        .orTimeout(Math.max(MIN_ADMISSION_NANOS, request.deadline().getAdmissionNanos()), TimeUnit.NANOSECONDS)
+        .orTimeout(
+            Math.max(MIN_ADMISSION_NANOS, request.deadline().getAdmissionNanos()),
+            TimeUnit.NANOSECONDS)
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(
                     failure instanceof TimeoutException
                         ? HttpError.createUnavailable(
-                            "The node found no quorum within " + CommitDeadline.ADMISSION_TIMEOUT_MILLIS + " ms")
+                            "The node found no quorum within "
+                                + CommitDeadline.ADMISSION_TIMEOUT_MILLIS
+                                + " ms")
                         : failure))
         .thenCompose(openProducer -> startCommit(openProducer, authorized.join(), request))
         .exceptionallyAsync(
@@ -171,7 +183,8 @@ final class CommitApi {
             throttleMillis -> {
               if (throttleMillis > 0) {
                 throw HttpError.fromErrorCode(
-                    ErrorCode.OVERLOADED, "The quota producer_byte_rate is exceeded for " + throttleMillis + " ms more");
+                    ErrorCode.OVERLOADED,
+                    "The quota producer_byte_rate is exceeded for " + throttleMillis + " ms more");
               }
             });
   }

@@ -51,7 +51,8 @@ final class CommitDeadline {
     Future<?> timer =
         executor.schedule(
             () -> {
-              HttpError error = HttpError.createUnavailable("The node has found no outcome in time");
+              HttpError error =
+                  HttpError.createUnavailable("The node has found no outcome in time");
               limited.complete(CommitResponses.describeError(error, handleSource.get()));
             },
             RESPONSE_TIMEOUT_NANOS - getElapsedNanos() - lagNanos,

@@ -1,8 +1,5 @@
 package io.verdict.server.http;
 
-import io.verdict.server.kafka.connection.NodeResources;
-import java.util.concurrent.ConcurrentHashMap;
-import io.netty.util.concurrent.EventExecutor;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -24,9 +21,11 @@ import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.netty.ClientLimits;
+import io.verdict.server.kafka.connection.NodeResources;
 import io.verdict.server.runtime.MemoryUse;
 import io.verdict.server.runtime.NodeMemory;
 import io.verdict.server.security.NodeAuthenticator;
@@ -35,6 +34,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -94,15 +94,22 @@ public final class HttpServer extends ChannelInitializer<Channel> {
       NodeResources resources)
       throws IOException {
     Router router =
-        new Router(node, new AccessControl(node, authenticator, hostNames), clientProperties, resources.commitQuotas);
+        new Router(
+            node,
+            new AccessControl(node, authenticator, hostNames),
+            clientProperties,
+            resources.commitQuotas);
     NodeMemory memory = resources.memory;
     HttpServer server = new HttpServer(router::routeRequest, authenticator, memory);
-    var threads = new MultiThreadIoEventLoopGroup(
-                    Math.max(1, Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_THREAD),
-                    new DefaultThreadFactory("http", true),
-                    NioIoHandler.newFactory());
+    var threads =
+        new MultiThreadIoEventLoopGroup(
+            Math.max(1, Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_THREAD),
+            new DefaultThreadFactory("http", true),
+            NioIoHandler.newFactory());
     threads.forEach(thread -> server.lagsByThread.put(thread, new ThreadLag(thread)));
-    ChannelFuture binding = new ServerBootstrap().group(threads)
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(threads)
             .channel(NioServerSocketChannel.class)
             .handler(
                 new ConnectionLimiter(
@@ -121,7 +128,8 @@ public final class HttpServer extends ChannelInitializer<Channel> {
 
   @Override
   protected void initChannel(Channel channel) {
-    ExchangeHandler exchange = new ExchangeHandler(lagsByThread.computeIfAbsent(channel.eventLoop(), ThreadLag::new));
+    ExchangeHandler exchange =
+        new ExchangeHandler(lagsByThread.computeIfAbsent(channel.eventLoop(), ThreadLag::new));
     if (authenticator != null) {
       SslHandler tls = new SslHandler(authenticator.getTls().createServerEngine());
       tls.setHandshakeTimeout(EXCHANGE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
@@ -235,7 +243,11 @@ public final class HttpServer extends ChannelInitializer<Channel> {
     }
 
     /** The request's memory is in use until {@code result} too is complete. */
-    private void sendResponse(ChannelHandlerContext context, Request request, Response response, CompletableFuture<Response> result) {
+    private void sendResponse(
+        ChannelHandlerContext context,
+        Request request,
+        Response response,
+        CompletableFuture<Response> result) {
       context
           .writeAndFlush(response.toNettyResponse())
           .addListener(

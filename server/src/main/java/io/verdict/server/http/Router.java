@@ -1,10 +1,10 @@
 package io.verdict.server.http;
 
-import io.verdict.server.kafka.connection.CommitQuotas;
 import com.google.common.base.Suppliers;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
+import io.verdict.server.kafka.connection.CommitQuotas;
 import io.verdict.server.security.MetadataFilter;
 import java.util.HashMap;
 import java.util.List;
@@ -41,7 +41,11 @@ final class Router {
           "/openapi.yaml",
           Response.readResource("openapi.yaml", "application/yaml"));
 
-  Router(ObservedNode node, AccessControl access, Map<String, Object> clientProperties, CommitQuotas quotas) {
+  Router(
+      ObservedNode node,
+      AccessControl access,
+      Map<String, Object> clientProperties,
+      CommitQuotas quotas) {
     admin = Suppliers.memoize(() -> openAdmin(clientProperties));
     commits = new CommitApi(node, access, clientProperties, quotas);
     this.node = node;

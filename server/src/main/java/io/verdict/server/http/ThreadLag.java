@@ -26,7 +26,8 @@ final class ThreadLag {
 
   /** Returns the total lateness of the latest ticks and of the next one. */
   long getLagNanos() {
-    return Math.max(0, executor.ticker().nanoTime() - tickNanos[oldestIndex] - TICK_COUNT * TICK_NANOS);
+    return Math.max(
+        0, executor.ticker().nanoTime() - tickNanos[oldestIndex] - TICK_COUNT * TICK_NANOS);
   }
 
   private void recordTick() {

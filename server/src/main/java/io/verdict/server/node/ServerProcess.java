@@ -16,6 +16,7 @@ import io.verdict.server.kafka.NettyKafkaTransport;
 import io.verdict.server.kafka.transaction.KafkaProducerId;
 import io.verdict.server.node.NodeConfig.Role;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MemoryUse;
 import io.verdict.server.runtime.ThreadWorkerFactory;
 import io.verdict.server.security.AccessPolicy;
 import io.verdict.server.security.NodeAuthenticator;
@@ -95,6 +96,8 @@ public final class ServerProcess {
             ServerProcess::getCpuNanos,
             createCompilationClock());
     node = Node.startNode(config, components, environment, accessPolicy);
+    clientLimits.setHeapAccount(
+        node.getKafkaNode().getResources().memory.getBudget(MemoryUse.CONNECTIONS));
     if (authenticator != null) {
       var unused =
           node.getServingLoops()

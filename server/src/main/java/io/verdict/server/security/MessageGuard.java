@@ -1,6 +1,5 @@
 package io.verdict.server.security;
 
-import io.verdict.protocol.message.GatewayMessage.ReportTraffic;
 import static io.verdict.protocol.security.Operation.ALTER;
 import static io.verdict.protocol.security.Operation.ALTER_CONFIGS;
 import static io.verdict.protocol.security.Operation.CREATE;
@@ -75,6 +74,7 @@ import io.verdict.protocol.message.GatewayMessage.Forward;
 import io.verdict.protocol.message.GatewayMessage.ForwardToLeaders;
 import io.verdict.protocol.message.GatewayMessage.ProbeGateway;
 import io.verdict.protocol.message.GatewayMessage.ProbeLeader;
+import io.verdict.protocol.message.GatewayMessage.ReportTraffic;
 import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.HealthMessage.CallReport;
@@ -116,7 +116,8 @@ public final class MessageGuard {
     // These reveal the nodes only; the publisher applies MetadataFilter to a subscription.
     allowAuthenticated(
         GetDescription.class, Ping.class, Subscribe.class, Poll.class, GetNodeStatus.class);
-    allowAuthenticated(GetNodeHealth.class, GetGroupStates.class, CallReport.class, ReportTraffic.class);
+    allowAuthenticated(
+        GetNodeHealth.class, GetGroupStates.class, CallReport.class, ReportTraffic.class);
     // The broker or shard checks these against the principal that opened the producer epoch.
     allowAuthenticated(
         ProducerPing.class,

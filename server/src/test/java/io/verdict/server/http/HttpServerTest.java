@@ -1,7 +1,5 @@
 package io.verdict.server.http;
 
-import io.verdict.server.runtime.MemoryBudget;
-import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -14,6 +12,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.netty.ClientLimits;
+import io.verdict.server.runtime.MemoryBudget;
 import io.verdict.server.runtime.MemoryConfig;
 import io.verdict.server.runtime.MemoryUse;
 import io.verdict.server.runtime.NodeMemory;
@@ -21,6 +20,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -37,6 +37,7 @@ class MessageGuardTest {
             "Description",
             "FaultStatus",
             "GatewayStatus",
+            "QuotaStatus",
             "LeaderResponse",
             "RoutesChanged",
             "WritesAcknowledged",

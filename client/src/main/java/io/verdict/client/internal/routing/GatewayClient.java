@@ -1,7 +1,5 @@
 package io.verdict.client.internal.routing;
 
-import io.verdict.protocol.message.GatewayMessage.QuotaStatus;
-import io.verdict.protocol.message.GatewayMessage.ReportTraffic;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -19,6 +17,8 @@ import io.verdict.protocol.message.GatewayMessage.Forward;
 import io.verdict.protocol.message.GatewayMessage.ForwardToLeaders;
 import io.verdict.protocol.message.GatewayMessage.GatewayStatus;
 import io.verdict.protocol.message.GatewayMessage.QuorumLease;
+import io.verdict.protocol.message.GatewayMessage.QuotaStatus;
+import io.verdict.protocol.message.GatewayMessage.ReportTraffic;
 import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
 import io.verdict.protocol.message.GatewayMessage.RoutesChanged;
 import io.verdict.protocol.message.HealthMessage.CallReport;
@@ -252,7 +252,10 @@ public final class GatewayClient implements GatewayPool.Owner {
 
   private void reportTraffic() {
     Connection gateway = pool.getActiveConnection();
-    if (!isExemptFromQuota && gateway != null && gateway.supportsVersion(Versions.V4) && canSend()) {
+    if (!isExemptFromQuota
+        && gateway != null
+        && gateway.supportsVersion(Versions.V4)
+        && canSend()) {
       ReportTraffic report = quota.takeReport();
       if (report != null) {
         gateway.send(report);

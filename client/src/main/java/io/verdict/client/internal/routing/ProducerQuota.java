@@ -36,12 +36,14 @@ public final class ProducerQuota {
   public void chargeBytes(long byteCount, long nowNanos) {
     unreportedBytes += byteCount;
     if (bytesPerSecond > 0) {
-      paidUntilNanos = Math.max(paidUntilNanos, nowNanos) + SECONDS.toNanos(byteCount) / bytesPerSecond;
+      paidUntilNanos =
+          Math.max(paidUntilNanos, nowNanos) + SECONDS.toNanos(byteCount) / bytesPerSecond;
     }
   }
 
   public boolean isThrottled(long nowNanos) {
-    return bytesPerSecond > 0 && (nowNanos < pauseEndNanos || nowNanos + BURST_NANOS < paidUntilNanos);
+    return bytesPerSecond > 0
+        && (nowNanos < pauseEndNanos || nowNanos + BURST_NANOS < paidUntilNanos);
   }
 
   boolean hasReported() {

@@ -47,13 +47,19 @@ public final class CommitQuotas {
     String principal = producer.getPeer().principal();
     int writtenBytes = Math.max(0, report.writtenBytes());
     if (report.clientId() != null && writtenBytes > 0) {
-      context.metrics().traffic().recordBytes(principal, report.clientId(), writtenBytes, 0, nowNanos);
+      context
+          .metrics()
+          .traffic()
+          .recordBytes(principal, report.clientId(), writtenBytes, 0, nowNanos);
     }
     Bucket bucket = findBucket(context, principal, Strings.nullToEmpty(report.clientId()));
     if (bucket != null) {
       long rate = bucket.bytesPerSecond();
       bucket.chargeBytes(
-          writtenBytes / MAX_REPORTED_SECONDS > rate ? (int) (MAX_REPORTED_SECONDS * rate) : writtenBytes, nowNanos);
+          writtenBytes / MAX_REPORTED_SECONDS > rate
+              ? (int) (MAX_REPORTED_SECONDS * rate)
+              : writtenBytes,
+          nowNanos);
       producer.send(new QuotaStatus(rate, getThrottleMillis(bucket, nowNanos)));
     }
   }
@@ -62,7 +68,11 @@ public final class CommitQuotas {
     var quotas = context.cluster().getMetadata().getAccess().getQuotas();
     return quotas.isEmpty()
         ? null
-        : buckets.findBucket(quotas, QuotaEntity.PRODUCER_BYTE_RATE, principal.substring(principal.indexOf(':') + 1), clientId);
+        : buckets.findBucket(
+            quotas,
+            QuotaEntity.PRODUCER_BYTE_RATE,
+            principal.substring(principal.indexOf(':') + 1),
+            clientId);
   }
 
   private static int getThrottleMillis(Bucket bucket, long nowNanos) {

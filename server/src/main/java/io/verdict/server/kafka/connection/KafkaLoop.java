@@ -1,9 +1,8 @@
 package io.verdict.server.kafka.connection;
 
-import io.verdict.protocol.message.GatewayMessage.ReportTraffic;
-import io.verdict.server.runtime.MemoryUse;
 import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.GatewayMessage.ReportTraffic;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
@@ -14,6 +13,7 @@ import io.verdict.server.partition.Broker;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.runtime.HandlerFailures;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MemoryUse;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -69,13 +69,22 @@ public final class KafkaLoop {
     this.currentTransactions = new CurrentTransactionReader(context.loop(), shards);
     this.coordinators = new TransactionCoordinators(context.cluster().getMetadata());
     // The grants fall to their minimum once half of the memory for writes is in use.
-    long maxWindowBytes = context.getBudget(MemoryUse.WRITES).getLimitBytes() / 4 / context.loopCount();
+    long maxWindowBytes =
+        context.getBudget(MemoryUse.WRITES).getLimitBytes() / 4 / context.loopCount();
     this.produceWindow =
-        new ProduceWindow(context.loop(), context.memory().getCreditPoolBytes(), maxWindowBytes, node::hasBulkBacklog);
+        new ProduceWindow(
+            context.loop(),
+            context.memory().getCreditPoolBytes(),
+            maxWindowBytes,
+            node::hasBulkBacklog);
     this.pauses = new PauseDetector(context);
     registerHandler(ApiKeys.API_VERSIONS, 0, 5, new ApiVersionsHandler(this));
     ClientAuthentication.registerHandlers(this);
-    context.dispatcher().register(ReportTraffic.class, (producer, report) -> node.commitQuotas.handleReport(context, producer, report));
+    context
+        .dispatcher()
+        .register(
+            ReportTraffic.class,
+            (producer, report) -> node.commitQuotas.handleReport(context, producer, report));
   }
 
   /** Serves and advertises the versions from {@code minVersion} to {@code maxVersion}. */

@@ -130,7 +130,10 @@ public final class KafkaRequest {
   void sendResponse(ApiMessage data, short version) {
     responseEditor.accept(data);
     if (data instanceof ProduceResponseData produce) {
-      produce.setThrottleTimeMs(Math.max(connection.throttle.getThrottleMillis(this), ticket == null ? 0 : ticket.getThrottleMillis()));
+      produce.setThrottleTimeMs(
+          Math.max(
+              connection.throttle.getThrottleMillis(this),
+              ticket == null ? 0 : ticket.getThrottleMillis()));
     }
     encodeResponse(
         cache -> data.size(cache, version), (output, cache) -> data.write(output, cache, version));

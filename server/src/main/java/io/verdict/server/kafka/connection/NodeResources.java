@@ -1,7 +1,7 @@
 package io.verdict.server.kafka.connection;
 
-import io.verdict.server.partition.Broker;
 import io.verdict.protocol.transaction.Limits;
+import io.verdict.server.partition.Broker;
 import io.verdict.server.runtime.MemoryBudget;
 import io.verdict.server.runtime.MemoryUse;
 import io.verdict.server.runtime.NodeMemory;

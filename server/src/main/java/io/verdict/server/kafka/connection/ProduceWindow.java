@@ -1,9 +1,12 @@
 package io.verdict.server.kafka.connection;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.timing.CreditTiming;
+import io.verdict.protocol.timing.Timing;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -33,6 +36,10 @@ final class ProduceWindow {
   /** The window's part of the credit time. The rest keeps the commits' latency within theirs. */
   private static final int CREDIT_DIVISOR = 4;
 
+  /** It applies without a reduced grant, so that a burst starts within a few round trips. */
+  private static final int FULL_CREDIT_MILLIS =
+      (int) NANOSECONDS.toMillis(new CreditTiming(Timing.DEFAULT).getMaxCreditNanos());
+
   private final EventLoop loop;
   private final long minBytes;
   private final long maxBytes;
@@ -46,7 +53,7 @@ final class ProduceWindow {
   private static final class Period {
     long inFlightBytes;
     long answeredBytes;
-    int minCreditMillis = Integer.MAX_VALUE;
+    int minCreditMillis = FULL_CREDIT_MILLIS;
   }
 
   /** One request's part of the window. */
@@ -82,7 +89,7 @@ final class ProduceWindow {
           loop.schedule(
               timeoutNanos,
               () -> {
-                throttleMillis = hasCapacity() ? 0 : (int) (timeoutNanos / MILLISECONDS.toNanos(1));
+                throttleMillis = hasCapacity() ? 0 : (int) NANOSECONDS.toMillis(timeoutNanos);
                 startRequest();
                 scheduleDrain();
               });
@@ -110,7 +117,7 @@ final class ProduceWindow {
 
   /**
    * @param minBytes the window without any throughput
-   * @param maxBytes the window at full credit
+   * @param maxBytes the largest window
    * @param hasBulkBacklog whether a loop of the node can queue few more paced writes
    */
   ProduceWindow(EventLoop loop, long minBytes, long maxBytes, BooleanSupplier hasBulkBacklog) {
@@ -148,12 +155,10 @@ final class ProduceWindow {
       return false;
     }
     int creditMillis = Math.min(current.minCreditMillis, previous.minCreditMillis);
-    if (creditMillis == Integer.MAX_VALUE) {
-      return true;
-    }
     long elapsedNanos = PERIOD_NANOS + Math.floorMod(loop.getMonotonicNanos(), PERIOD_NANOS);
     double bytesPerNano = (double) (current.answeredBytes + previous.answeredBytes) / elapsedNanos;
-    return inFlightBytes - minBytes < bytesPerNano * (double) MILLISECONDS.toNanos(creditMillis) / CREDIT_DIVISOR;
+    return inFlightBytes - minBytes
+        < bytesPerNano * (double) MILLISECONDS.toNanos(creditMillis) / CREDIT_DIVISOR;
   }
 
   /** A response must not start another connection's request from within its own handler. */

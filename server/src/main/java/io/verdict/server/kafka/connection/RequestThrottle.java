@@ -1,15 +1,15 @@
 package io.verdict.server.kafka.connection;
 
-import io.verdict.server.partition.write.RequestBudget;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
-import org.apache.kafka.common.message.ProduceRequestData;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
 import io.verdict.protocol.metadata.QuotaEntity;
 import io.verdict.server.kafka.connection.QuotaBuckets.Bucket;
+import io.verdict.server.partition.write.RequestBudget;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
@@ -87,8 +87,11 @@ final class RequestThrottle {
       batchCount += topic.partitionData().size();
     }
     return loop.produceWindow.createTicket(
-        Ints.saturatedCast(request.getSizeBytes() + (long) RequestBudget.OVERHEAD_BYTES * batchCount),
-        groupId == PartitionKey.NO_GROUP ? 0 : loop.getContext().cluster().getReducedCreditMillis(groupId),
+        Ints.saturatedCast(
+            request.getSizeBytes() + (long) RequestBudget.OVERHEAD_BYTES * batchCount),
+        groupId == PartitionKey.NO_GROUP
+            ? 0
+            : loop.getContext().cluster().getReducedCreditMillis(groupId),
         // A producer that gets no response may close, which would discard its waiting requests.
         /* mayWait= */ produce.acks() != 0);
   }
