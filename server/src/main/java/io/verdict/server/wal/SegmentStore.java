@@ -59,22 +59,29 @@ final class SegmentStore {
     return corruptReadCount.get();
   }
 
-  /** Extends a segment to {@code info}, without syncing it. */
+  /**
+   * Extends a segment to {@code info}, without syncing it.
+   *
+   * @param expectsReads whether the entries should stay in the page cache
+   */
   void writeChunk(
       SegmentInfo info,
       @Nullable Snapshot head,
       EntrySource entries,
       List<IndexPoint> points,
+      boolean expectsReads,
       Runnable onWritten) {
     writeWorker.submit(
         () -> {
-          try (SegmentFile file = new SegmentFile(disk, info)) {
+          String path = info.getPath();
+          try (SegmentFile file =
+              new SegmentFile(expectsReads ? disk.openFile(path) : disk.openUncachedFile(path), info)) {
             if (head != null) {
               file.writeHead(head);
             }
             file.writeTail(entries, points, writeBuffer);
           }
-          unsyncedPaths.add(info.getPath());
+          unsyncedPaths.add(path);
           onWritten.run();
         });
   }

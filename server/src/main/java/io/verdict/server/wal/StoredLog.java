@@ -313,8 +313,7 @@ final class StoredLog implements GroupLog {
         info,
         head,
         EntrySource.fromList(head.index() + 1, List.of()),
-        List.of(),
-        () -> loop.execute(() -> segment.markWritten(info)));
+        List.of(), /* expectsReads= */ true, () -> loop.execute(() -> segment.markWritten(info)));
     return segment;
   }
 
@@ -378,8 +377,7 @@ final class StoredLog implements GroupLog {
         info,
         null,
         entries,
-        points,
-        () -> loop.execute(() -> onChunkWritten(segment, info, heapBytes)));
+        points, owner == null || owner.expectsReads(), () -> loop.execute(() -> onChunkWritten(segment, info, heapBytes)));
   }
 
   private void onChunkWritten(LogSegment segment, SegmentInfo info, long heapBytes) {
