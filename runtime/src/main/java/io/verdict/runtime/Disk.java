@@ -13,14 +13,6 @@ public interface Disk {
   /** Opens {@code path} for reading and writing, and creates it and its parents if absent. */
   File openFile(String path) throws IOException;
 
-  /**
-   * As {@link #openFile}, for data that is unlikely to be read soon. Large writes then bypass the
-   * page cache if the file system permits it. They still need a sync.
-   */
-  default File openUncachedFile(String path) throws IOException {
-    return openFile(path);
-  }
-
   boolean exists(String path) throws IOException;
 
   /** Returns the sorted names in {@code directory}, or none if it does not exist. */

@@ -29,7 +29,6 @@ public final class FileDisk implements Disk, Closeable {
 
   private final Path root;
   private final FileChannel lockChannel;
-  private final DirectIo directIo = new DirectIo();
 
   private FileDisk(Path root, FileChannel lockChannel) {
     this.root = root;
@@ -79,11 +78,6 @@ public final class FileDisk implements Disk, Closeable {
     } catch (IOException failure) {
       throw classifyFailure(file, failure);
     }
-  }
-
-  @Override
-  public File openUncachedFile(String path) throws IOException {
-    return directIo.wrapFile(resolvePath(path), openFile(path));
   }
 
   /** Unlike {@link Files#exists}, does not mistake an I/O error for absence. */

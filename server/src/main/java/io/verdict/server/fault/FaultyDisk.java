@@ -42,11 +42,6 @@ final class FaultyDisk implements Disk {
   }
 
   @Override
-  public File openUncachedFile(String path) throws IOException {
-    return new FaultyFile(path, disk.openUncachedFile(path));
-  }
-
-  @Override
   public boolean exists(String path) throws IOException {
     return disk.exists(path);
   }

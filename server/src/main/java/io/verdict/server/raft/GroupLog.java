@@ -80,9 +80,6 @@ public interface GroupLog extends LogReader {
     /** Returns the state at the applied index, for a checkpoint or the head of a new segment. */
     Snapshot createSnapshot();
 
-    /** Returns whether consumers and lagging followers read from this replica. */
-    default boolean expectsReads() { return true; }
-
     /** Adds all staged entries to the log, so that a checkpoint can replace their WAL records. */
     default void addStagedEntries() {}
 

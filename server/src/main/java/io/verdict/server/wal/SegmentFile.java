@@ -50,12 +50,7 @@ final class SegmentFile implements AutoCloseable {
 
   /** Opens or creates the file. Reads stay within {@code info}, and writes end at it. */
   SegmentFile(Disk disk, SegmentInfo info) throws IOException {
-    this(disk.openFile(info.getPath()), info);
-  }
-
-  /** Takes ownership of {@code file}. */
-  SegmentFile(Disk.File file, SegmentInfo info) {
-    this.file = file;
+    this.file = disk.openFile(info.getPath());
     this.info = info;
   }
 

@@ -59,29 +59,22 @@ final class SegmentStore {
     return corruptReadCount.get();
   }
 
-  /**
-   * Extends a segment to {@code info}, without syncing it.
-   *
-   * @param expectsReads whether the entries should stay in the page cache
-   */
+  /** Extends a segment to {@code info}, without syncing it. */
   void writeChunk(
       SegmentInfo info,
       @Nullable Snapshot head,
       EntrySource entries,
       List<IndexPoint> points,
-      boolean expectsReads,
       Runnable onWritten) {
     writeWorker.submit(
         () -> {
-          String path = info.getPath();
-          try (SegmentFile file =
-              new SegmentFile(expectsReads ? disk.openFile(path) : disk.openUncachedFile(path), info)) {
+          try (SegmentFile file = new SegmentFile(disk, info)) {
             if (head != null) {
               file.writeHead(head);
             }
             file.writeTail(entries, points, writeBuffer);
           }
-          unsyncedPaths.add(path);
+          unsyncedPaths.add(info.getPath());
           onWritten.run();
         });
   }

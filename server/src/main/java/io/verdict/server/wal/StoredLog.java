@@ -313,7 +313,8 @@ final class StoredLog implements GroupLog {
         info,
         head,
         EntrySource.fromList(head.index() + 1, List.of()),
-        List.of(), /* expectsReads= */ true, () -> loop.execute(() -> segment.markWritten(info)));
+        List.of(),
+        () -> loop.execute(() -> segment.markWritten(info)));
     return segment;
   }
 
@@ -377,7 +378,8 @@ final class StoredLog implements GroupLog {
         info,
         null,
         entries,
-        points, owner == null || owner.expectsReads(), () -> loop.execute(() -> onChunkWritten(segment, info, heapBytes)));
+        points,
+        () -> loop.execute(() -> onChunkWritten(segment, info, heapBytes)));
   }
 
   private void onChunkWritten(LogSegment segment, SegmentInfo info, long heapBytes) {

@@ -11,8 +11,6 @@ public interface ReplicaContext extends Replica, GroupLog.Owner {
 
   Member getMember();
 
-@Override default boolean expectsReads() { return isLeader(); }
-
   /** Returns the other nodes that are voters or should become voters. */
   List<Integer> getPeerIds();
 
