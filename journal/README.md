@@ -106,6 +106,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Release 0.3.0 under the overload workloads](experiments/overload-baseline.md)
 - [Packets and hops on separate machines](experiments/packets.md)
 - [The partitions' cost per write](experiments/partition-path.md)
+- [A broker's cost per checkout, and the dips of the peak](experiments/broker-costs.md)
 - [What existing log systems do about a commit's outcome](experiments/prior-art.md)
 - [The batched commit path against release 0.3.0](experiments/redesign-against-0.3.md)
 - [Bugs found by CI and by following the manual](experiments/release-testing.md)

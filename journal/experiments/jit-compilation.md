@@ -40,6 +40,8 @@ Every node now gets the second row, with the previous inlining limits, which onl
 the JVM's defaults, the trap limits cost 5 to 8% of a broker's loop, and the inlining limits 2% more (four runs). Together they halve the
 time in the compiler. That is about 4% of the servers' CPU, and the tail under failures matters more.
 
+Much of that cost is one lost intrinsic: [each capturing lambda](broker-costs.md#each-change-alone) is then allocated through JNI.
+
 `bin/verdict` also runs the compiler threads at nice 8. With that and the trap limits, the longest checkouts of four faults on two-core
 machines fell from 782, 1,114, 639 and 766 ms to 498, 750, 422 and 479 ms (one pair). A local cluster keeps the normal priority,
 since the lower one did not help its cold start.

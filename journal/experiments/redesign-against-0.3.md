@@ -23,4 +23,4 @@ The host withheld CPU in the first three runs, so only the last three compare we
 - **At 40,000/s** the p50 fell by a quarter, the p99 by 40% and the CPU by 6%, against the one quiet run of 0.3.0. The targets of 10 ms, 25 ms and 160 µs are missed.
 - **A serial commit** is unchanged.
 - **The peak** costs 12% less CPU, far from the target of 60 µs. The rates overlap, and the new p99 was the worst in two runs.
-  The new version held about 100,000 to 112,000/s, but every run had intervals at 29,000 to 54,000/s. Their cause is unknown, and 0.3.0's summary has no rates per interval.
+  The new version held about 100,000 to 112,000/s, but every run had intervals at 29,000 to 54,000/s. Their cause was later found in [the disk](broker-costs.md), and 0.3.0's summary has no rates per interval.
