@@ -69,3 +69,5 @@ So the failovers must release the bystanders sooner, and the calm path must send
 ## After the write ticks and the shorter failovers
 
 The questions for a second cluster: do the gains that one machine and the simulator showed hold on a real network, and why did the sale leave records undelivered?
+
+The second sale left records undelivered too, on a healthy and idle cluster. One machine did not reproduce that. Does a quarter of the cluster, with the same rate on the hot partition?
