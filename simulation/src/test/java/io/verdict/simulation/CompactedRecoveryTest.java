@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.Committed;
+import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.metadata.AdminOperation.CreateTopic;
 import io.verdict.server.partition.Partition;
@@ -149,7 +150,7 @@ class CompactedRecoveryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 1", "4, 2", "5, 4"})
+  @CsvSource({"2, 1", "5, 4"})
   void recoversFromFullSurvivors(int replicationFactor, int lostCount) throws IOException {
     List<SimulatedNode> hosts = createTopic(replicationFactor, 1);
     hosts.subList(lostCount, replicationFactor).forEach(this::fillDisk);
@@ -159,14 +160,34 @@ class CompactedRecoveryTest {
     assertThat(readKeys()).contains("key0", "key1", "key2", "key3");
   }
 
-  @Test
-  void recoversFromTwoFullSurvivorsAndRestoresAllVotersOnceTheyHaveSpace() throws IOException {
-    List<SimulatedNode> survivors = recoverFromTwoFullSurvivorsOfFive();
+  /** Whether the second survivor votes while it is full depends on when it reports its disk. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void recoversFromTwoFullSurvivorsAndRestoresAllVotersOnceTheyHaveSpace(int replicationFactor)
+      throws IOException {
+    List<SimulatedNode> hosts = createTopic(replicationFactor, 1);
+    List<SimulatedNode> lostNodes = hosts.subList(0, replicationFactor - 2);
+    List<SimulatedNode> survivors = hosts.subList(replicationFactor - 2, replicationFactor);
+    survivors.forEach(this::fillDisk);
+
+    runRecoveryWithout(lostNodes);
+    scenario.runFor(Duration.ofSeconds(30));
+
+    SimulatedNode leader = requireNonNull(scenario.cluster.findLeader(groupId));
+    assertThat(requireNonNull(leader.findReplica(groupId)).getVoters())
+        .hasSizeGreaterThanOrEqualTo(replicationFactor - 1)
+        .containsAll(
+            lostNodes.stream()
+                .map(node -> new ReplicaId(node.getNodeId(), node.getDirectoryId()))
+                .toList());
     assertThat(readKeys()).contains("key0", "key1", "key2", "key3");
 
     survivors.forEach(survivor -> survivor.disk.clearFaults());
 
     scenario.waitUntilReplicated();
+    // Nodes measure their free space periodically.
+    scenario.runFor(Duration.ofSeconds(5));
+    commitRecord("later", "value");
   }
 
   @Test
@@ -188,16 +209,6 @@ class CompactedRecoveryTest {
 
     // Only this assertion throws the expected exception type, so a failed setup fails the test.
     assertAll(scenario::waitUntilReplicated);
-  }
-
-  /** Returns the survivors, whose disks are still full. */
-  private List<SimulatedNode> recoverFromTwoFullSurvivorsOfFive() throws IOException {
-    List<SimulatedNode> hosts = createTopic(5, 1);
-    List<SimulatedNode> survivors = hosts.subList(3, 5);
-    survivors.forEach(this::fillDisk);
-    runRecoveryWithout(hosts.subList(0, 3));
-    scenario.runFor(Duration.ofSeconds(30));
-    return survivors;
   }
 
   @Test
