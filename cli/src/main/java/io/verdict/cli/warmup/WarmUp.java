@@ -3,7 +3,9 @@ package io.verdict.cli.warmup;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.server.node.Node;
+import io.verdict.server.node.NodeLoop;
 import io.verdict.server.node.NodeConfig.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,7 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a {@link ScratchLoad} beside an idle node, which serves meanwhile. Real traffic ends it,
- * because that needs the processors, and compiles the same code.
+ * because that needs the processors, and compiles the same code. That is not true of a
+ * controller that only follows, whose leader's code would stay cold until it gets a shard at full load.
  */
 public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
@@ -27,6 +30,9 @@ public final class WarmUp {
 
   /** A restarted node of a loaded cluster has traffic by then. */
   private static final Duration START_DELAY = Duration.ofSeconds(1);
+
+  /** Lets a restarted controller of a loaded cluster catch up first. */
+  private static final Duration CATCH_UP_DELAY = Duration.ofSeconds(3);
 
   /** A node that has logged this much since it began to serve is not idle. */
   private static final long MAX_WAL_BYTES = 64 << 10;
@@ -72,6 +78,9 @@ public final class WarmUp {
       return 0;
     }
     Thread.sleep(START_DELAY.toMillis());
+    if (hasTraffic() && isFollowingController()) {
+      Thread.sleep(CATCH_UP_DELAY.toMillis());
+    }
     if (!shouldContinue()) {
       return 0;
     }
@@ -95,7 +104,25 @@ public final class WarmUp {
     if (scratchFailure.isDone()) {
       throw new IOException("A scratch node has failed", scratchFailure.join());
     }
-    return node.getStorage().getSyncedWalPosition() - startWalPosition < MAX_WAL_BYTES;
+    return !hasTraffic() || isFollowingController();
+  }
+
+  private boolean hasTraffic() {
+    return node.getStorage().getSyncedWalPosition() - startWalPosition >= MAX_WAL_BYTES;
+  }
+
+  private boolean isFollowingController() {
+    return !roles.contains(Role.BROKER)
+        && node.getServingLoops().join().stream().noneMatch(WarmUp::leadsShard);
+  }
+
+  private static boolean leadsShard(NodeLoop loop) {
+    return CompletableFuture.supplyAsync(
+            () ->
+                loop.raft().listLedGroups().stream()
+                    .anyMatch(group -> group.groupId() != GroupIds.METADATA),
+            loop.context().loop())
+        .join();
   }
 
   /** An exit during a warm-up leaves its files behind. */
