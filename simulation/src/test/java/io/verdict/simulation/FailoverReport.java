@@ -8,6 +8,7 @@ import com.google.common.collect.Multisets;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.simulation.StormModel.Sample;
 import io.verdict.simulation.StormModel.Size;
+import io.verdict.testkit.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +37,9 @@ final class FailoverReport {
     /** As in {@code workloads/elections}. */
     ELECTIONS,
     /** As in {@code workloads/handover}: the deposal follows a stall of all controllers' disks. */
-    HANDOVER
+    HANDOVER,
+    /** A shard's leader lacks CPU for a moment, as when it starts to lead on cold code. */
+    SLOW_LEADER
   }
 
   /**
@@ -121,8 +124,11 @@ final class FailoverReport {
               List.of(model.context.drawElement(cluster.controllers));
           case KILL_BROKER, PAUSE_BROKER -> List.of(model.context.drawElement(cluster.brokers));
           case ELECTIONS, HANDOVER -> cluster.controllers;
-          case NONE, FAILURES -> List.of();
+          case NONE, FAILURES, SLOW_LEADER -> List.of();
         };
+    if (fault == Fault.SLOW_LEADER) {
+      slowDownNode(model, cluster.findLeader(GroupIds.getShardGroupId(0)));
+    }
     List<FailoverTimeline> timelines = new ArrayList<>();
     for (int shard = 0; shard < StormModel.SHARD_COUNT; shard++) {
       SimulatedNode leader = cluster.findLeader(GroupIds.getShardGroupId(shard));
@@ -158,6 +164,19 @@ final class FailoverReport {
     node.getProcess().pauseFor(FAULT_DURATION);
     model.cluster.nodes.forEach(peer -> model.network.blockLink(node.getHost(), peer.getHost()));
     model.context.simulator.schedule(FAULT_DURATION, model.network::healLinks);
+  }
+
+  /** Each iteration waits 90 ms for a processor, for 1.4 s. */
+  static void slowDownNode(StormModel model, SimulatedNode node) {
+    SimulatedProcess process = node.getProcess();
+    process.setSchedulingDelay(Duration.ofMillis(90));
+    process.setMessageCost(Duration.ofNanos(80_000));
+    model.context.simulator.schedule(
+        Duration.ofMillis(1_400),
+        () -> {
+          process.setSchedulingDelay(Duration.ZERO);
+          process.setMessageCost(Duration.ZERO);
+        });
   }
 
   private static void printPeriods(String name, List<Period> periods) {
