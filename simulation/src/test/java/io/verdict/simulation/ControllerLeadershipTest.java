@@ -11,7 +11,9 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.server.runtime.ShardPacketBudget;
 import io.verdict.testkit.simulator.DiskOperation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import io.verdict.protocol.message.GatewayMessage.BacklogReport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -300,6 +302,28 @@ class ControllerLeadershipTest {
     }
 
     assertThat(scenario.getElectionCount()).isEqualTo(electionCount);
+  }
+
+  @Test
+  void leaderThatWaitsForAProcessorReportsNoCongestion() {
+    List<BacklogReport> reports = new ArrayList<>();
+    scenario.network.setInterceptor(
+        (source, target, message) -> {
+          if (shardLeader.getHost().equals(source) && message instanceof BacklogReport report) {
+            reports.add(report);
+          }
+          return 0;
+        });
+    for (SimulatedNode node : scenario.cluster.controllers) {
+      node.getProcess().setSchedulingDelay(Duration.ofMillis(90));
+      node.getProcess().setMessageCost(Duration.ofNanos(150_000));
+    }
+
+    load.measureLatencies(Duration.ofSeconds(6));
+
+    assertThat(shardLeader.findLoop(1).context().load().getQueueDelayNanos())
+        .isGreaterThan(Duration.ofMillis(50).toNanos());
+    assertThat(reports).isNotEmpty().noneMatch(BacklogReport::congested);
   }
 
   @Test

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /** The timeouts of the transactions in a partition. */
 public record TransactionTiming(Timing timing) {
+  private static final double SATURATED_UTILIZATION = 0.75;
+
   /** Returns how often a partition leader checks the timers of an open transaction. */
   public long getCheckIntervalNanos() {
     return timing.getResponseNanos();
@@ -21,9 +23,12 @@ public record TransactionTiming(Timing timing) {
     return 2 * timing.getDurableResponseNanos();
   }
 
-  /** Returns the queue delay of a controller's loop above which brokers send it less. */
-  public long getCongestionDelayNanos() {
-    return timing.getProcessPauseNanos() / 2;
+  /**
+   * Returns the queue delay of a controller's loop above which brokers send it less. A loop with a low
+   * {@code utilization} waits for a processor, and smaller windows would add a backlog to that wait.
+   */
+  public long getCongestionDelayNanos(double utilization) {
+    return timing.getProcessPauseNanos() * (utilization >= SATURATED_UTILIZATION ? 1 : 4) / 2;
   }
 
   /** Returns for how long after such a delay a controller counts as congested. */

@@ -151,8 +151,7 @@ public final class Coordinator {
     setTargetVoters(description);
     registerTransactionHandlers(context.dispatcher());
     new VoteCollector(context, brokers).registerHandlers(failedBrokers);
-    long congestionDelayNanos =
-        new TransactionTiming(context.cluster().getTiming()).getCongestionDelayNanos();
+    TransactionTiming timing = new TransactionTiming(context.cluster().getTiming());
     context
         .dispatcher()
         .register(
@@ -161,7 +160,7 @@ public final class Coordinator {
                 broker.send(
                     new BacklogReport(
                         probe.messageCount(),
-                        context.load().getQueueDelayNanos() > congestionDelayNanos)));
+                        context.load().getQueueDelayNanos() > timing.getCongestionDelayNanos(context.load().getUtilization()))));
     registerKeyHandlers(context.dispatcher());
     registerProducerHandlers(context.dispatcher());
     registerShardHandlers(context.dispatcher());
