@@ -96,6 +96,8 @@ nodes' logs. `bench` reported 525 ms in that run, because it polls leaders that 
 
 A controller that restarted within 30 s campaigns last. As a successor, one took 240 ms from its election to its first commit, against 30 to 100 ms for the others.
 
+[A later redesign](shard-failover.md) replaced the overlapping pre-vote, and announces a candidate before it is elected.
+
 ## Election cascades
 
 On a saturated machine two handovers caused 52 elections. Each successor took the whole backlog, fell silent for longer than 800 ms, and was replaced,

@@ -52,7 +52,50 @@ Each row adds one change. The rows draw different faults, so differences below 2
 | | All of the above | 160; 360 | 237; 426 |
 | | Votes outside the window | 127; 311 | 248; 417 |
 
-RESULTS
+With one pause of a controller every 4 s in `dense`, twelve faults each, the checkouts' p99 fell from 825 to 600 ms, and the p99.9 from 995 to 694 ms.
+
+Real processes, one run each. The builds differ in more than these changes, so none of them is a comparison of alternating runs.
+
+| Setup | Case | Result in ms |
+|---|---|---|
+| 4 cores; 6 brokers at 1,200/s before, and 3 at 2,400/s after | `storm`, and a controller is killed or paused every 10 s | p99 from 632 to 561, p99.9 from 761 to 674, longest from 873 to 786 |
+| 4 cores, 8 brokers, 5,000/s | a shard's leader is paused twice, without the storm | longest checkout 322 and 272 |
+| Stand-in, 40,000/s | `elections` | p50 387, p99 670, p99.9 807; no `UNKNOWN`. 1,931 calls were refused, probably in the ramp's backlog |
+| The same | `failures` | A paused leader was replaced after 452 and 494 ms, of which the timeout took about 350. The run had collapsed in its ramp, before any fault; after that backlog, the worst seconds' p99 was 922 to 1,499 |
+| 81 machines with much stolen CPU time | the worst second's p99 after a pause; a pause; a kill | from 1,073; 979; 1,221 to 930; 1,090; 778. That build lacked the votes outside the window |
+
+On the stand-in, the pauses of the saturated machine extend the timeout. A measured pause includes up to 75 ms of the probes' interval, which a busy leader does not need; that is not corrected.
+
+## A slow second of a leader
+
+On 81 machines, the slowest seconds followed the return of a shard to its controller, with a p50 of 1.0 to 1.6 s for two or three seconds. Two causes were found.
+
+- **Cold code.** A restarted controller compiled for 3.2 CPU seconds when it first led. It now [warms up](warm-up.md#a-restarted-controller) while it follows.
+- **The windows.** That controller's two loops used under one core together, so it was not saturated. But a queue delay above 50 ms halved the brokers' windows down to 16, and the storm's round trip needs about 64.
+
+`dense`, with a leader whose iterations wait 90 ms for a processor during 1.4 s; four faults of one seed:
+
+| Congestion rule | Longest checkout per fault, mean | p99 |
+|---|---|---|
+| Queue delay above 50 ms | 1,649 | 1,481 |
+| The same, and a window keeps twice its recent rate times its round trip | 1,386 | 1,341 |
+| Above 150 ms. Two further tests of `ControllerOverloadTest` failed | 1,037 | 898 |
+| **Above 50 ms at a utilization of 0.75 or more, and otherwise above 200 ms** | 1,047 | 837 |
+| No window | 920 | 817 |
+
+The second row's rule added nothing to the chosen one, and was not kept. The chosen rule has not been measured on separate machines.
+
+## The handover
+
+After a stall of 3 s the model resolves the last transaction within about 60 ms. What remains is processor time: the backlog's answers, markers and fetches compete with new checkouts.
+
+| Setup | From the end of the stall to the last answer |
+|---|---|
+| 3 controllers and 3 brokers on 4 cores, 5,000/s | at most 1.4 s in the first handover; the longest checkouts of the next two ended 572 and 424 ms after it |
+| 5 controllers and 8 brokers on 4 cores, 5,000/s | 1.8 s |
+| Stand-in at 40,000/s, which committed at most about 50,000/s | 7.8 s, including the calls that waited for credit; 3 million refusals |
+
+So 0.5 s needs a machine that can finish 120,000 commits in that time. All three runs precede the chosen congestion rule.
 
 ## Wrong guesses
 

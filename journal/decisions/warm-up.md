@@ -14,7 +14,7 @@ A node that starts without traffic runs three scratch nodes, two producers and a
 | Real sockets, files and RocksDB | Netty's and the JDK's code is much of what gets compiled, and substitutes would make its call sites polymorphic |
 | Only the first scratch node has the other role | A broker then spends little on the shards' replication, and a controller little on the partitions' |
 | The node serves meanwhile, and `/ready` does not wait | A quorum or a resolution must never wait for it |
-| 64 KiB in the node's own WAL end it | With 1 MiB, a controller under 300 commits/s ran its whole warm-up. A node that restarts into a loaded cluster needs its processors to catch up, and that traffic compiles the same code. So such a node skips the warm-up, and its leader's code stays cold until it leads |
+| 64 KiB in the node's own WAL end it | With 1 MiB, a controller under 300 commits/s ran its whole warm-up. A node that restarts into a loaded cluster needs its processors to catch up, and that traffic compiles the same code. So such a node skips the warm-up, except for [a controller](#a-restarted-controller) |
 | Bound sockets reserve the ports | Otherwise a scratch node could connect to a port that another process had taken |
 
 ## Results
@@ -30,3 +30,15 @@ The load generator was cold too. Each row is one run, and every history check pa
 
 **Wrong guess:** that small batches would be needed to reach the compiler's thresholds. Even 1,391 commits gave most of the gain, so class loading and C1 matter more than C2.
 Of a broker's 16 CPU seconds, C2 took 4.7, C1 2.3, the scratch loops 3.2, and the consumer with the setup 1.4.
+
+## A restarted controller
+
+A follower's traffic does not compile a leader's code. On 81 machines, a controller got its shard back 41 s after a kill, compiled for 3.2 CPU seconds, and raised the cluster's p50 above 1 s for two seconds.
+So a node that is only a controller now continues its warm-up under traffic, 4 s after it began to serve, until it leads a shard.
+
+| 3 controllers and 3 brokers on 4 shared cores, 6,000/s, one run each | Worst second's p99 at the shard's return | While the restarted node follows |
+|---|---|---|
+| Before | 185 ms, and 131 ms in the next second | 73 ms |
+| After | 27 ms | 106 ms; the warm-up took 13 s |
+
+The cost falls on cores that the controller shares. Postponing the return instead would only move the compilation to the next failover.

@@ -10,3 +10,6 @@
 - **Tried, and not kept:** a leader whose quorum waits for a follower that lacks over 256 entries sends it a current snapshot instead. The test then resolved in 1.4 s, but only because it delays entries and not
   snapshots. A shard's snapshot includes its store, which grows by 125 GB a day at 40,000 commits/s over all shards, while the log that it would replace has at most 256 MiB by default.
 - **Not tried:** storing aborts on a majority outside the log. Every new leader would have to collect them before it commits anything, which is another commit protocol.
+- **Designed, and not built:** the lagging voter stores the entries after the leader's commit index in a second log, and acknowledges those first. Its vote must then use that log's end, although it cannot lead.
+  If the leader fails next, the third replica has the prefix and this one the suffix, so neither can win: a candidate must fetch an unbounded suffix from a voter. Evidence reads, checkpoints, backups and `verdict recover`
+  would all have to know the second log. Installing the snapshot first, and copying the keys afterwards, has the same deadlock, and leaves a store that reports used keys as unused if any reader overlooks its state.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.GatewayMessage.BacklogReport;
 import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.metadata.Impairment.Cause;
 import io.verdict.protocol.net.Connection;
@@ -13,7 +14,6 @@ import io.verdict.testkit.simulator.DiskOperation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import io.verdict.protocol.message.GatewayMessage.BacklogReport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -5,8 +5,8 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.server.node.Node;
-import io.verdict.server.node.NodeLoop;
 import io.verdict.server.node.NodeConfig.Role;
+import io.verdict.server.node.NodeLoop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a {@link ScratchLoad} beside an idle node, which serves meanwhile. Real traffic ends it,
- * because that needs the processors, and compiles the same code. That is not true of a
- * controller that only follows, whose leader's code would stay cold until it gets a shard at full load.
+ * because that needs the processors, and compiles the same code. That is not true of a controller
+ * that only follows, whose leader's code would stay cold until it gets a shard at full load.
  */
 public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);

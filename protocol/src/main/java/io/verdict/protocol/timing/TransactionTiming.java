@@ -24,8 +24,9 @@ public record TransactionTiming(Timing timing) {
   }
 
   /**
-   * Returns the queue delay of a controller's loop above which brokers send it less. A loop with a low
-   * {@code utilization} waits for a processor, and smaller windows would add a backlog to that wait.
+   * Returns the queue delay of a controller's loop above which brokers send it less. A loop with a
+   * low {@code utilization} waits for a processor, and smaller windows would add a backlog to that
+   * wait.
    */
   public long getCongestionDelayNanos(double utilization) {
     return timing.getProcessPauseNanos() * (utilization >= SATURATED_UTILIZATION ? 1 : 4) / 2;

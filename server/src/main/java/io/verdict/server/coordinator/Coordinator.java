@@ -160,7 +160,8 @@ public final class Coordinator {
                 broker.send(
                     new BacklogReport(
                         probe.messageCount(),
-                        context.load().getQueueDelayNanos() > timing.getCongestionDelayNanos(context.load().getUtilization()))));
+                        context.load().getQueueDelayNanos()
+                            > timing.getCongestionDelayNanos(context.load().getUtilization()))));
     registerKeyHandlers(context.dispatcher());
     registerProducerHandlers(context.dispatcher());
     registerShardHandlers(context.dispatcher());
