@@ -62,12 +62,44 @@ So the failovers must release the bystanders sooner, and the calm path must send
 | Load | Result | What stopped it |
 |---|---|---|
 | Steps from 80,000 to 300,000/s | At most about 150,000/s committed. The check **failed** with stalled readers, in a run without the receive buffer setting. 2,394 calls ended as `UNKNOWN` | The load machines, at 38,000 packets/s each way: direct writes cost four packets per checkout. Brokers and controllers stayed a third idle. Brokers were demoted as slow 30 times, without any fault |
-| `workloads/sale` | 70,000 to 100,000/s of 120,000/s, and 2.6 million checkouts failed. The run was stopped without a check | The load machines again, which had under one idle core. An idle producer sends 9 packets a second, so 10,000 of them take half of a broker's packets at 40,000/s. After the load, 1.5 million records stayed undelivered for 45 s; the cause is unknown |
+| `workloads/sale` | 70,000 to 100,000/s of 120,000/s, and 2.6 million checkouts failed. The run was stopped without a check | The load machines again, which had under one idle core. An idle producer sends 9 packets a second, so 10,000 of them take half of a broker's packets at 40,000/s. After the load, 1.5 million records [stayed undelivered](#the-undelivered-records) |
 
 **Mistake:** the first runs left the stock consumers' receive buffer at 64 KiB, beside packets of 60,000 bytes. The fetch then took 940 to 1,430 ms of the slowest 1%, and the p99 was 814 and 1,479 ms.
 
-## After the write ticks and the shorter failovers
+## After the write ticks and the first failover changes
 
-The questions for a second cluster: do the gains that one machine and the simulator showed hold on a real network, and why did the sale leave records undelivered?
+The question for a second cluster was whether the gains of one machine and of the simulator hold on a real network. Its host took 1 to 4 cores from each controller. Each row is one run, and every check passed.
 
-The second sale left records undelivered too, on a healthy and idle cluster. One machine did not reproduce that. Does a quarter of the cluster, with the same rate on the hot partition?
+| Commit | Without faults: p50; p99; CPU each | Packets of a broker | Under `failures`: p50; p99; p99.9; CPU each |
+|---|---|---|---|
+| af02dec3 | 146; 387; 959 µs | 8,700/s | 453; 1,652; 2,693; 827 µs |
+| a0e45a42 | 146; 387; 1,001 µs | 9,400/s | 442; 1,249; 2,134; 888 µs |
+
+**They did not hold.** A tick of 4 ms merged little at 1,000 writes a second and loop, so ticks now follow the round trip. The failovers' onsets were 10% shorter on average, but other seconds set the p99.
+Those were planned handovers of a shard to a restarted, cold controller, and a broker on a slow host. The same kind of handover had set the p99 on the first cluster. A restarted controller therefore now warms up while it follows.
+
+## The sale
+
+Each row is one run on 60 brokers. The later ones had 32 load machines, and shorter warm-ups than the workload's.
+
+| Commit | Commits/s of 120,000 | Failed checkouts | Check |
+|---|---|---|---|
+| a0e45a42, with 16 load machines | 70,000 to 100,000 | 2.6 million | stopped |
+| af02dec3 | about 110,000 before the zone's loss | 1.3 million | stopped |
+| 03f5ddda | 95,000 to 129,000 before it, and 82,000 during it | 442,000 | **failed**: 265 readers stalled, the listed one for 25 s from the zone's loss |
+
+**The target is missed by far.** In the last run the median was 586 ms before any fault, and callers retried 72 million refusals. A broker received 20,400 packets a second, and a controller 18,900. No event loop was saturated on average,
+and the tunnels were about 60% busy. Brokers were demoted as slow eleven times before the zone failed, at round trips of 100 to 260 ms. Whether their hosts or their load caused that was not separated.
+With the zone silent, two thirds of the brokers must carry all of it, and these machines cannot. The stalled readers fit the known issue of a consumer whose partitions are all on silent brokers, which was not verified.
+
+A quarter of the cluster, with 15 brokers and the same rate on the hot partition, passed its check three times. It had a p50 of 104 ms and a p99 of 374 ms at 32,000/s, and committed 57,000 of 60,000/s while brokers paused.
+
+### The undelivered records
+
+In the first two sales, a tenth of the records was never delivered, although the cluster was healthy and had no open transaction.
+
+**Wrong guesses:** paced disk reads that starve a lagging consumer, retention, and the hot partition. Neither one machine nor the quarter-size cluster reproduced it.
+
+A consumer that logged its state showed partitions that waited for the validation of their position. Its process had used all 20,000 file descriptors, so it could not connect to their new leader.
+The runs had forced one load process per machine, and each of its 312 producers had opened up to 120 direct connections, even for one write a second. The hot partition's leader reached its connection limit for the same reason.
+Only busy producers now connect to the leaders.
