@@ -15,9 +15,10 @@ fetch responses then form batches without further waits. So a loop with ticks it
 |---|---|
 | Ticks start at 1,500 writes/s per loop, or at 500 under contention | Below that a tick merges too few |
 | Consecutive writes of one connection count once | A serial producer never waits, however wide its transactions are |
-| Writes above 8 KiB do not count | They fill packets by themselves. With them, the simulated overload with 20 KB records had a commit p99 of 506 ms, above its limit |
+| Writes above 8 KiB do not count | They fill packets by themselves. A simulated overload with 20 KB records that missed its p99 prompted this rule, but that was no evidence: half of its seeds miss it without ticks |
 | Contention doubles the tick, until it collects 24 writes | Longer ticks cost latency, so they need scarce processors |
 | A long round trip between nodes counts as contention, for ticks of up to 4/3 of it | On 60 separate machines a hop took 7 to 12 ms while the loops found free processors, so at 1,000 writes/s no loop had ticks. This rule is not yet measured there |
+| Ticks end when contention makes an iteration half as long as one | They then merge nothing, and delay each write by a further iteration |
 | The contention factor of the iterations is 4, not 15, for the first 0.25 ms of wake-up delay | All loops wake at the tick, which inflates the measured contention |
 
 Nothing depends on the clocks' agreement. Skewed clocks only make a checkout wait for the latest of three ticks, and the controllers' batches smaller.
@@ -60,3 +61,6 @@ The full setups at 40,000/s on an idle 32-vCPU machine (AMD EPYC), with the same
 **The guess that the gain would grow with the cluster was wrong here.** Contention had already lengthened the iterations, so there was little left to merge: 7.3 of the segments are the producers' writes, their
 answers and their acknowledgements. Ticks pay where the loops would otherwise iterate often, which is on machines of their own.
 The stand-in also fell behind by 7 s at the end of its ramp in that run, while its compilers were busy. So did three later runs of that version. The full contention factor, which leaves the compilers their processors, now returns above 0.25 ms of delay, and the shortest iteration rose from 0.25 to 0.4 ms.
+
+With that, 14 cold brokers on five shared cores got a ramp to 11,000/s. The worst p50 of a sampled second was 3,162 and 108 ms with ticks, and 283 and 189 ms without; with the limit of 1 ms it had been 397 against 172 ms.
+These runs are too noisy to convict the ticks. But ticks gain nothing on a saturated machine, so such a loop now has none, and behaves as before.

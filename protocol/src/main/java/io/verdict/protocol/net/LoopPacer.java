@@ -146,13 +146,13 @@ public final class LoopPacer {
                 maxIntervalNanos);
     double targetNanos =
         tickNanos > 0
-            ? computeTickedIntervalNanos(excessDelayNanos)
+            ? computeTickedIntervalNanos(tickNanos, excessDelayNanos)
             : loadIntervalNanos + INTERVAL_PER_DELAY * excessDelayNanos;
     intervalNanos = isBusy ? Math.min((long) targetNanos, maxIntervalNanos) : 0;
   }
 
   /** All loops wake at a tick, so only a long delay shows that processors are scarce. */
-  private double computeTickedIntervalNanos(double excessDelayNanos) {
+  private static double computeTickedIntervalNanos(long tickNanos, double excessDelayNanos) {
     double burstDelayNanos = Math.min(excessDelayNanos, MAX_BURST_DELAY_NANOS);
     return Math.max(MIN_TICKED_INTERVAL_NANOS, tickNanos / ITERATIONS_PER_TICK)
         + INTERVAL_PER_BURST_DELAY * burstDelayNanos
@@ -180,6 +180,13 @@ public final class LoopPacer {
       }
       selectedNanos = nanos;
     }
-    return selectedNanos;
+    if (selectedNanos == 0) {
+      return 0;
+    }
+    // Such iterations merge as much as the tick, which would only delay writes by one more of them.
+    double tickedNanos =
+        Math.min(
+            computeTickedIntervalNanos(selectedNanos, excessDelayNanos), (double) maxIntervalNanos);
+    return 2 * tickedNanos > selectedNanos ? 0 : selectedNanos;
   }
 }

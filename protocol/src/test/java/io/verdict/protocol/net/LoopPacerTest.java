@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 class LoopPacerTest {
   private static final long MAX_INTERVAL_NANOS = 10_000_000;
   private static final long IDLE_DELAY_NANOS = 80_000;
+  private static final long BURST_DELAY_NANOS = 350_000;
   private static final long CONTENDED_DELAY_NANOS = 3_000_000;
 
   private final LoopPacer pacer = new LoopPacer(MAX_INTERVAL_NANOS);
@@ -78,11 +79,17 @@ class LoopPacerTest {
 
   @Test
   void lengthensOnlyTheTicksWithFewArrivalsUnderContention() {
-    recordArrivals(2, CONTENDED_DELAY_NANOS);
+    recordArrivals(2, BURST_DELAY_NANOS);
     assertThat(pacer.getTickNanos()).isEqualTo(16_000_000);
-    assertThat(pacer.getWaitNanos(0)).isEqualTo(MAX_INTERVAL_NANOS);
-    recordArrivals(10, CONTENDED_DELAY_NANOS);
+    recordArrivals(10, BURST_DELAY_NANOS);
     assertThat(pacer.getTickNanos()).isEqualTo(4_000_000);
+  }
+
+  @Test
+  void endsTicksWhenContentionMakesIterationsNearlyAsLong() {
+    recordArrivals(2, CONTENDED_DELAY_NANOS);
+    assertThat(pacer.getTickNanos()).isZero();
+    assertThat(pacer.getWaitNanos(0)).isEqualTo(MAX_INTERVAL_NANOS);
   }
 
   @Test
