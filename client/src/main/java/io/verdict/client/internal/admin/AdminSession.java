@@ -62,6 +62,10 @@ public final class AdminSession implements ConnectionHandler, ClusterView.Listen
   private final Set<Call<?>> calls = new LinkedHashSet<>();
 
   private final Map<Integer, LookupWindow> lookupWindowsByShard = new TreeMap<>();
+
+  /** By shard, the calls that this iteration's request for the key coverage will answer. */
+  private Map<Integer, List<Waiter>> coverageWaitersByShard = new TreeMap<>();
+
   private List<Condition> conditions = new ArrayList<>();
   private long nextRequestId;
 
@@ -101,6 +105,16 @@ public final class AdminSession implements ConnectionHandler, ClusterView.Listen
           lookupWindowsByShard.computeIfAbsent(shard, unused -> new LookupWindow());
       lookup = window.new Lookup(() -> runAction(action));
       lookup.submitLookup();
+    }
+
+    /** Asks with a request that is sent after this call, and that this iteration's calls share. */
+    void requestCoverage(int shard, Consumer<Message> onResponse) {
+      if (coverageWaitersByShard.isEmpty()) {
+        loop.runBeforeFlush(AdminSession.this::sendCoverageRequests);
+      }
+      coverageWaitersByShard
+          .computeIfAbsent(shard, unused -> new ArrayList<>())
+          .add(new Waiter(this, onResponse));
     }
 
     void runWithMetadata(Runnable action) {
@@ -329,6 +343,21 @@ public final class AdminSession implements ConnectionHandler, ClusterView.Listen
     if (lookup != null) {
       lookup.recordResponse(status.error());
     }
+  }
+
+  private void sendCoverageRequests() {
+    Map<Integer, List<Waiter>> waitersByShard = coverageWaitersByShard;
+    coverageWaitersByShard = new TreeMap<>();
+    waitersByShard.forEach(
+        (shard, waiters) -> {
+          var request = new CoordinatorMessage.GetKeyCoverage(createRequestId(), shard);
+          int groupId = GroupIds.getShardGroupId(shard);
+          for (Waiter waiter : waiters) {
+            if (calls.contains(waiter.call())) {
+              waiter.call().sendRequest(request.requestId(), groupId, NodeIdentity.NO_NODE, request, waiter.onResponse());
+            }
+          }
+        });
   }
 
   private void startLookups() {

@@ -8,7 +8,6 @@ import io.verdict.client.internal.KeyCreationTime;
 import io.verdict.client.internal.admin.AdminSession.Call;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage;
-import io.verdict.protocol.message.CoordinatorMessage.GetKeyCoverage;
 import io.verdict.protocol.message.CoordinatorMessage.KeyCoverageReport;
 import io.verdict.protocol.message.CoordinatorMessage.LookupKey;
 import io.verdict.protocol.message.CoordinatorMessage.LookupKeyHandle;
@@ -185,10 +184,8 @@ public record KeyCalls(AdminSession session, Clock clock) {
   }
 
   private void requestCoverage(Call<?> call, String key, Consumer<KeyCoverage> callback) {
-    sendRequest(
-        call,
-        key,
-        requestId -> new GetKeyCoverage(requestId, getShard(key)),
+    call.requestCoverage(
+        getShard(key),
         response -> {
           var report = (KeyCoverageReport) response;
           callback.accept(
