@@ -27,6 +27,8 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Credits](decisions/credits.md)
 - [Delayed and repeated requests](decisions/delayed-requests.md)
 - [Brokers get producer epochs in lists](decisions/epoch-lists.md)
+- [One packet budget per controller](decisions/controller-packet-budget.md)
+- [A flood of lookups](decisions/lookup-floods.md)
 - [The number of event loops](decisions/event-loop-count.md)
 - [Event loop pacing](decisions/event-loop-pacing.md)
 - [Explaining a commit without an index](decisions/explaining-a-commit.md)

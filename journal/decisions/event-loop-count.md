@@ -16,6 +16,8 @@ Three controllers and 12 synthetic brokers, with batched votes and decisions. Ce
 A node that is only a controller now has at most two loops, instead of eight. One was not chosen, because it was not measured under failures, when a controller leads several shards and the metadata log.
 The cost is a lower rate limit for rebuilding a controller on a large machine, since `catch.up.rate.mib` applies to each loop.
 
+From 12 processors on, a controller has one loop for every four. At 200,000 commits/s per shard, a leader [needs a loop of its own](../experiments/batched-shards.md#the-leaders-event-loop).
+
 ## Brokers
 
 Compact at 40,000/s, with spaced fsyncs. Each cell is one run: the servers' µs per checkout, and the medians of the seconds' p50 / p99 in ms. The host withheld CPU in the runs marked *.

@@ -29,6 +29,15 @@ The default number is unchanged, since no run has shown one loop at the peak of 
 `scripts/measure-controllers 5 200 1000000 25 25`, with empty stores and heaps of 4 GiB, failed three times of three: 42% to 44% of the checkouts committed, at a p50 of 1.6 to 2.1 s,
 with 2.6 to 2.9 cores on the busiest controller. That version resent nothing and counted no refusals, so the cause is unknown. A billion stored keys were not tried.
 
+## The leader's event loop
+
+One shard at its share of that rate, 200,000/s from 40 brokers, saturated its leader's loop at 4.2 µs per commit, on a busy machine. Saturation then adds work:
+beyond 40,000 started commits, each further one passes through `CommitQueue`, whose state is no longer in the cache. With the default of two loops, a leader also followed one or two other shards.
+
+The profile is flat: the hash maps take 15%, the codec 13%, two digests 6%, capturing lambdas 4%, clock reads 3% and the memory budgets 3%. The lambdas and most clock reads are gone, and arrays are decoded faster.
+**That gain is within the noise.** `SHARD_COUNT=1 scripts/measure-controllers 1 40 150000 14 10` took 7.96, 6.72 and 6.63 µs before, and 7.83, 6.25 and 6.76 µs after.
+In the first round both versions fell behind, and the later one committed only 92%. The benchmark has no credits, so it does not recover from a backlog. A commit still allocates about 20 objects on its leader.
+
 ## Where the time is now
 
 With one loop at 150,000/s on four shared cores, the controllers took 17 µs:
@@ -67,4 +76,4 @@ All rows have the new write buffer. The former hash table took 299 ns to buffer 
 ## The packet rate
 
 Votes, inquiries and outcomes now share 20,000 packets per second and controller, instead of that rate per shard without the inquiries. Its effect was not measured alone.
-Heartbeats, polls, evidence reads, single producer checks and the answers to inquiries remain outside it, and still grow with the brokers.
+[The controller's budget](../decisions/controller-packet-budget.md) later added the other traffic.

@@ -14,6 +14,7 @@ import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictException;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.CoordinatorMessage.GetKeyCoverage;
 import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.server.coordinator.CoordinatorConfig;
@@ -26,6 +27,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +52,27 @@ class KeyAbsenceValidatorTest {
     clients.commitNewKey(producer, "expired");
     clients.waitFor(clients.admin.resolveKeyAsync("closed", creationTime));
     scenario.runFor(Duration.ofMinutes(3));
+  }
+
+  @Test
+  void concurrentResolutionsShareTheirRequestsForTheCoverage() {
+    startCluster(Duration.ofHours(1), Duration.ofHours(1));
+    Resolver resolver = new Resolver(scenario.context, scenario.cluster, "concurrent-resolver");
+    AtomicInteger requestCount = new AtomicInteger();
+    scenario.network.setInterceptor(
+        (sourceHost, targetHost, message) -> {
+          requestCount.addAndGet(message instanceof GetKeyCoverage ? 1 : 0);
+          return 0;
+        });
+
+    var calls =
+        IntStream.range(0, 200)
+            .mapToObj(index -> resolver.admin.resolveKeyAsync("unused-" + index))
+            .toList();
+    scenario.runFor(Duration.ofSeconds(2));
+
+    assertThat(calls).allMatch(call -> call.isDone() && !call.isCompletedExceptionally());
+    assertThat(requestCount).hasValueBetween(1, 20);
   }
 
   private void startCluster(Duration retention, Duration resolveWindow) {

@@ -115,6 +115,16 @@ class LoadSimulationTest {
     checkResult(result, Criterion.FAILED_CHECKOUT);
   }
 
+  @Test
+  @EnabledIfSystemProperty(named = "load.large", matches = "true", disabledReason = "2 CPU minutes")
+  void carries150000CheckoutsPerSecondOn200Brokers() {
+    checkPlan(
+        LoadScenario.OVERLOAD_200
+            .createPlan()
+            .withPhases(Phase.parsePhases("ramp:4:150000,steady:8:150000")),
+        Criterion.FAILED_CHECKOUT);
+  }
+
   private static LoadPlan createColdPlan() {
     return shortenPlan(LoadScenario.COLD_START_SMALL, 20, "steady:3:12000");
   }

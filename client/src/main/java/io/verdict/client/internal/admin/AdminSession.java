@@ -354,7 +354,14 @@ public final class AdminSession implements ConnectionHandler, ClusterView.Listen
           int groupId = GroupIds.getShardGroupId(shard);
           for (Waiter waiter : waiters) {
             if (calls.contains(waiter.call())) {
-              waiter.call().sendRequest(request.requestId(), groupId, NodeIdentity.NO_NODE, request, waiter.onResponse());
+              waiter
+                  .call()
+                  .sendRequest(
+                      request.requestId(),
+                      groupId,
+                      NodeIdentity.NO_NODE,
+                      request,
+                      waiter.onResponse());
             }
           }
         });
