@@ -95,6 +95,20 @@ class ShardFailoverTest {
   }
 
   @Test
+  void electedLeaderDoesNotDecideAnInheritedCommitAgain() {
+    dropFilter = (target, message) -> isForLeader(target) && message instanceof AppendResponse;
+    CheckoutAttempt inherited = scenario.startCheckout(producer, Api.TRANSACTION, Intent.COMMIT);
+    scenario.runFor(ofMillis(7 * HOP_MILLIS));
+    assertThat(inherited.isPending()).isTrue();
+
+    leader.killProcess();
+    scenario.waitUntil(ofSeconds(1), () -> !inherited.isPending());
+
+    assertThat(inherited.getProducerResult()).isEqualTo(Result.COMMITTED);
+    scenario.checkPromises();
+  }
+
+  @Test
   void brokersReturnToTheLeaderIfACandidateReachesNoVoter() {
     ClusterView view = scenario.cluster.brokers.get(0).getLoops().get(0).context().cluster();
     dropFilter = (target, message) -> message instanceof Vote;
