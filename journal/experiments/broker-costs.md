@@ -102,6 +102,7 @@ One controller, three brokers and 100 producers on five cores, with each version
 |---|---|---|
 | The checkout at 8,000/s | 7.7 / 54; 294 µs | 6.0 / 16; 216 µs |
 | One hot key | 5.9 / 12; 244 µs | 6.7 / 37; 190 µs |
+| The same, three more pairs of 12 s | 6.7 / 39, 7.3 / 25, 13.7 / 70; 247–267 µs | 6.7 / 13, 7.2 / 14, 11.8 / 46; 163–197 µs |
 | 1 to 1,000 records, 100/s | 2.8 / 7.3; 4.2 ms | 2.5 / 8.6; 3.4 ms |
 | Records of up to 1 MB, 60/s | 8.4 / 22; 13.8 ms | 9.3 / 24; 13.9 ms |
 | Stock transactions, 1,200/s | 16.9 / 40; 1.1 ms | 18.0 / 45 and 17.0 / 40; 1.0 ms |
