@@ -172,6 +172,14 @@ class HttpCommitIT {
             .output();
 
     assertUnknown(uncommitted, "UNAVAILABLE");
+    await("a refusal that does not wait for the producer")
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                probe
+                    .commitRecord("during-outage", ORDER)
+                    .body()
+                    .contains("No shard has a quorum"));
     assertThat(output).contains("UNKNOWN", "handle: " + uncommitted.getField("handle"));
     waitUntilCommitsSucceed();
     assertThat(broker.resolveOutcome("handle", committed.getField("handle")).getField("outcome"))

@@ -29,6 +29,7 @@ import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLSession;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -84,6 +85,30 @@ class ConnectionFloodTest {
     initiator.close();
     acceptor.close();
     assertThat(fatalErrors).isEmpty();
+  }
+
+  @Test
+  void refusesClientsWhileTheNodesHeapIsExhausted() {
+    Semaphore freeBytes = new Semaphore(20 << 10);
+    limits.setHeapAccount(
+        new ClientLimits.HeapAccount() {
+          @Override
+          public boolean tryReserveBytes(long byteCount) {
+            return freeBytes.tryAcquire((int) byteCount);
+          }
+
+          @Override
+          public void releaseBytes(long byteCount) {
+            freeBytes.release((int) byteCount);
+          }
+        });
+    EmbeddedChannel first = new EmbeddedChannel();
+    assertThat(limits.admitClient(first)).isTrue();
+    assertThat(limits.admitClient(new EmbeddedChannel())).isFalse();
+    assertThat(limits.describeRefusal()).contains("free heap");
+
+    first.finishAndReleaseAll();
+    assertThat(limits.admitClient(new EmbeddedChannel())).isTrue();
   }
 
   @Test

@@ -3,6 +3,9 @@ package io.verdict.server.http;
 import io.verdict.client.Outcome;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.security.Operation;
@@ -17,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +85,7 @@ final class CommitApi {
             },
             request.executor());
     return authorized
-        .thenCompose(unused -> getProducer())
+        .thenCompose(unused -> awaitProducer())
         .thenCompose(
             openProducer ->
                 partitions
@@ -212,6 +216,29 @@ final class CommitApi {
             .get();
     return result.thenApplyAsync(
         outcome -> CommitResponses.describeOutcome(outcome, clock), request.executor());
+  }
+
+  /** An open needs a quorum, so without one the request is refused at once (promise 7). */
+  private CompletableFuture<VerdictProducer<byte[], byte[]>> awaitProducer() {
+    CompletableFuture<VerdictProducer<byte[], byte[]>> opening = getProducer();
+    if (opening.isDone()) {
+      return opening;
+    }
+    return node.queryFirstLoop(loop -> hasAnyShardQuorum(loop.context().cluster()))
+        .thenCompose(
+            hasQuorum -> {
+              if (!hasQuorum && !opening.isDone()) {
+                throw HttpError.createUnavailable("No shard has a quorum");
+              }
+              return opening;
+            });
+  }
+
+  private static boolean hasAnyShardQuorum(ClusterView cluster) {
+    ClusterDescription description = cluster.getDescription();
+    return description != null
+        && IntStream.range(0, description.shardCount())
+            .anyMatch(shard -> cluster.hasQuorum(GroupIds.getShardGroupId(shard)));
   }
 
   private synchronized CompletableFuture<VerdictProducer<byte[], byte[]>> getProducer() {
