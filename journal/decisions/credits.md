@@ -15,10 +15,11 @@ one call of any size. Its excess becomes a debt, which the producer repays by pa
 
 | Part | Rule | Reason |
 |---|---|---|
-| Grant | 180 ms ÷ saturation³, at most 3 s; it doubles at most once a second | A window of 180 ms still fills the batches |
+| Grant | 180 ms ÷ saturation³, plus 8 × the network's round trip beyond 15 ms, at most 3 s; it doubles at most once a second. It is 1.5 s while the JIT compiler is busy | A window of 180 ms still fills the batches |
+| Unchanged demand | a producer keeps 1.5 s of its lasting throughput unless a leaky bucket of its arrivals, drained at 1.5 times its throughput, overflows | See "A fault is not a load" |
 | Saturation | the loop's queue delay × its utilization ÷ 4 ms; the mean wait for syncs ÷ 40 ms; or 1 with a backlogged log or half-used budget | See below |
 | Transport | `Poll`, `Announcement` and `GatewayStatus`, only while a grant is reduced | Every controller has the table, so an election loses nothing |
-| Growth | work in flight may exceed its mean by 600 ms of the throughput | It limits a step while a grant travels, and admits the storm's sudden latency |
+| Growth | work in flight may exceed its mean by 600 ms of the throughput, and by 50 ms while that bucket overflows | It limits a step while a grant travels, and admits the storm's sudden latency |
 | Waiting | a call without credit waits before it has a transaction, in call order | A refusal then needs no abort, and a burst is only paced |
 | Refusal | once waiting calls arrive 25% faster than they are answered, or block others for 1 s | A failover's backlog drains by itself |
 
@@ -36,7 +37,7 @@ Real figures are single runs on 32 shared cores, each on a later build, so no ro
 |---|---|
 | The queue delay alone as the signal | The stand-in under `failures` has a median delay of 8 ms, and the medium setup under overload 13 ms. The stand-in was throttled to 33,000/s. Times the utilization, they are 1.3 and 6 ms |
 | Applying every grant at once | Under the storm a commit takes 400 ms without any queue, so a credit time of 200 ms shrinks the throughput without end. The stand-in had 2.4 million refusals and a p99 of 4.9 s |
-| A floor of 1.4 s while a producer's demand has not risen (kept) | Not enough alone. Collections keep grants near 450 ms at half the peak, so the medium setup under `failures` had 114,000 refusals and a p99 of 1.9 s. The stand-in, on a host that withheld CPU, had 4.6 million and 10.7 s. The grant now also has a floor that follows the peers' round trip |
+| A floor of 1.4 s while a producer's demand has not risen (first form) | Not enough alone. Collections keep grants near 450 ms at half the peak, so the medium setup under `failures` had 114,000 refusals and a p99 of 1.9 s. The stand-in, on a host that withheld CPU, had 4.6 million and 10.7 s. The grant now also has a floor that follows the peers' round trip |
 | Applying that floor to the pool share too | 20 producers put 90 calls each into a saturated shard, and they timed out |
 | Refusing whenever a loaded node's queue exceeded the throughput | A new producer's burst of 900 calls on cold, idle nodes had up to 683 refusals. The rule now needs a second of earlier demand |
 | No wait at all while a producer refuses calls | At 80% of the peak, Poisson bursts and their retries kept the refusals going after a stall. A call now waits 60 ms. One of three seeds of the short overload then has a p99 of 566 ms |
@@ -56,7 +57,7 @@ Real figures are single runs on 32 shared cores, each on a later build, so no ro
 The latency was normal 3 to 5 s after each overload. The load generator shares the cores, and took 10 to 12 of them under overload instead of 6, which explains part of
 the lower rates. With large records the disk stalled for seconds, and brokers were demoted for it. The overload runs precede the floor for slow networks.
 
-## The storm's onset is still worse than in release 0.3.0
+## The first rule was worse than release 0.3.0 at the storm's onset
 
 `workloads/failures` ran on the stand-in for 45 s, on JDK 25 and an otherwise idle machine. Each row is one run. Every history check passed, and no checkout failed.
 
@@ -72,7 +73,51 @@ In each bad run the throughput fell when the storm began, 10 s before the measur
 A sampled broker granted 180 ms in the storm's first second, while its median round trip was still the calm one. The machine then stayed saturated for 9 s, probably by refusals and their retries.
 The outcome may be bistable, so single runs do not rank the variants. The fourth row fails two simulations: an overload's commit p99 was 571 ms, and calls timed out during elections.
 
-**Not tried:** a grant that falls only once a loop's saturation has lasted, or a floor from the latest round trips instead of their median.
+## A fault is not a load
+
+`simulate --load failures` reproduces that: `medium` at 80,000/s refused 296,000 to 438,000 calls in the storm's first 4 s, in 4 of 4 seeds. With no limit at all it refused none in its one run.
+A reduced grant applied in full after a fluctuation of one producer's arrivals, and one refusal then kept it in force.
+
+| Design | Simulated failures | Simulated overloads |
+|---|---|---|
+| Every grant applies, and adds 20 × (the latest round trips − 4 × the loop's queue delay) | 263,000 refusals in the storm. The estimate was 0 or negative exactly while the loops queued | commit p99 650 to 1,270 ms |
+| The estimate follows only its lower bound upwards | passed 3 of 4 runs | It rose to 59 ms on a calm network, and the p99 was up to 875 ms |
+| The estimate is a mean, weighted by its precision (kept, with a slope of 8, for an overload during a storm) | failed 8 of 8 runs without the next row | passed 6 of 10 |
+| A token bucket admits the proven rate beyond any grant | failed 5 of 6 | failed 5 of 6; calls waited for tokens and then in the cluster |
+| **Chosen:** the bucket counts arrivals, and only selects which credit time applies | passed 8 of 8, at the first commit with it | passed 8 of 8 with 20 KB records then, and 4 to 7 of 8 in later variants; the earlier rule passed 13 of 16 |
+| A queue delay that ignores single pauses | not needed with the bucket | It detected an overload later. Removed |
+| A margin of 3 standard deviations before a refusal | | A producer with 8 calls/s then needs over 300 ms to see a fivefold load. It is 1 |
+| Longer waits once the demand is near the throughput | | No gain in the recovery from a stall. Removed |
+| Refusing waiting calls when the quorum's lease ends | It refused the calls that must wait through a handover. Removed | |
+
+**Wrong guess:** that a measured path latency could replace the test of the demand. The rule is not simpler than the first one, and the short overload simulations still pass for only some seeds.
+
+A saturated destination now refuses without a queue of its own. Before, 60% of a scripted overload's refusals followed a serialization and a wait; now under 10% do.
+
+### Cold nodes lose throughput with a small window
+
+Three controllers, nine brokers and the load shared four cores, without a warm-up, and the rate rose to 5,000/s in 6 s. A loop then waited 20 to 45 ms per hop while using a tenth of a core,
+so a commit took over 180 ms without any queue. With the chosen rule alone the worst p99 was 14.7 s, and without any limit 2.2 s (one run each). So a node now grants 1.5 s while its compiler is busy for a quarter of the time.
+That has no test: a producer that already refuses calls caps its credit time at 525 ms and four round trips, so the simulated cold start at once is unchanged.
+
+| Version, alternating; the second has all changes since the first | Worst p99 of a second, s |
+|---|---|
+| a0e45a42 | 11.8, 17.6, 6.7 |
+| 2402d82e | 3.9, 2.0, 2.4 |
+
+### On 32 cores
+
+Each row is one run of 2402d82e on JDK 25, and passed its history check.
+
+| Case | Result |
+|---|---|
+| `failures` on the stand-in | **Not confirmed:** the run was stopped after 230 s, without a report. Before the floor for cold nodes, three runs collapsed during the ramp, at 20,000 to 30,000/s and before any fault |
+| 40,000/s at once on a new stand-in, 30 s | No checkout failed, but the p99 was 22.6 s. The throughput reached 40,000/s after 15 s |
+| `medium`, 140,000/s and then 350,000/s offered, 12 s each | 67,000 to 75,000/s, and then 24,000 to 62,000/s; commit p99 1.5 s, against 1.3 s in an earlier run; no `UNKNOWN` |
+| 10,000 producers at 30,000/s | 11,000/s. The load took 15 cores and the servers 8, on a host that withheld CPU. Calls were late at 500/s already |
+
+**Open:** a producer with 3 calls/s cannot tell a surge from chance, and repays a debt after almost every call, which probably explains 1 call/s each. Its gateway has enough calls to decide that.
+And an overload that began without a higher demand could keep the 1.5 s, since a smaller window lowers the throughput on shared processors.
 
 ## Resends
 

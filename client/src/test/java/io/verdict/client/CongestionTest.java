@@ -231,6 +231,12 @@ class CongestionTest extends SimulatedClientFixture {
       runForMillis(5);
     }
 
+    assertThat(
+            cluster.getRequests(CommitTransaction.class).stream()
+                .map(CommitTransaction::transactionId)
+                .distinct())
+        .as("no call waits for credit")
+        .hasSize(WARM_UP_STEP_COUNT + MEASURED_STEP_COUNT + calls.size());
     assertThat(calls).filteredOn(CompletableFuture::isDone).hasSizeGreaterThan(790);
     assertThat(calls).noneMatch(call -> isRefusal(call.getNow(null)));
   }
