@@ -101,6 +101,7 @@ Smaller fixed fractions were rejected: for a sum below the heap, each would have
 ## Still outside a budget
 
 - A follower cannot refuse state. On a broker its three limits add up to 71% of the heap, and its requests then get only their guarantees. With both roles it is safe only if its leaders have both roles too.
+- The joining members of classic groups have a limit of their own, half of the offsets' share, which is not in the total. Nor are the elements of assignments.
 - The buffers of native connections are direct memory, which has its own limit.
 - The key store's write buffer takes 11 MB per shard, and 22 MB on a stalled disk, whatever the heap. Pending opens (20,000 per shard) and descriptions (1,000) keep their counts.
 - A fetch session's partition list, a Kafka connection's batch pipelines, and a relay's return paths are bounded per connection, and not per node.

@@ -41,6 +41,9 @@ A native producer committed 2,000 calls per second. The runs alternated and meas
 | Stock rate without commits, MB/s | 74, 138 | 197, 203 |
 
 The stock rate beside commits falls to the paced rate, as intended. The disk was shared with other work, so the last row shows only that the window costs nothing there.
-librdkafka and a full buffer over the whole 120 s were not measured.
+Those runs had no window at full credit.
+
+One run of the final design lasted 100 s, with 48 such producers. They wrote 96 MB/s without a failed record, and all 200,000 calls committed, with a p50 of 5 ms and a p99 of 73 ms.
+Each producer stayed above the floor, so only `ProduceWindowTest` covers that. librdkafka was not measured.
 
 **Tests:** `StockBackPressureTest`. Its first version passed without the window, because a simulated client does not pipeline.

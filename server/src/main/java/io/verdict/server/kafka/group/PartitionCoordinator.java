@@ -129,7 +129,7 @@ public final class PartitionCoordinator {
         new HeapShare(
             context.cluster()::getMetadata,
             partition.getGroupId(),
-            context.memory().getHeapBytes());
+            Runtime.getRuntime().maxMemory());
     this.log =
         new OffsetsLog(
             keyedLog,
