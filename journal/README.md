@@ -106,6 +106,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Where the documents promise less than the brief](experiments/limits-of-the-brief.md)
 - [The optimization loop](experiments/optimization.md)
 - [Release 0.3.0 under the overload workloads](experiments/overload-baseline.md)
+- [The transport's cost per checkout](experiments/transport-cost.md)
 - [Packets and hops on separate machines](experiments/packets.md)
 - [The partitions' cost per write](experiments/partition-path.md)
 - [A broker's cost per checkout, and the dips of the peak](experiments/broker-costs.md)

@@ -11,6 +11,8 @@ With 65 nodes on one machine, loops that wake for every message spend their CPU 
 - **Load:** 0 below 4,000 events/s, rising to 0.5 ms at 10,000. Received messages count as events: counting only I/O events would let pacing lower its own input.
 - **Contention:** 15 times the amount by which the loop's own sleeps overshoot, beyond 0.15 ms. Longer intervals free processors, which shortens the overshoot, so this settles by itself: at about 1 ms in the compact setup and 10 to 15 ms in the stand-in.
 
+A broker loop whose writes wait for [ticks](write-ticks.md) has no load term.
+
 A client's interval is at most 4 ms, since its messages go to different sockets anyway. The loop waits with `parkNanos`, outside `epoll_wait`, so `execute` from another thread makes no system call then.
 
 ## Measurements

@@ -11,7 +11,7 @@ public enum Setup {
   /**
    * This and the next two are what {@code cluster start} creates on 32 cores. The load takes 12.
    */
-  COMPACT(3, 6, 20, new NodeSize(3, 2, 1_152), new NodeSize(3, 3, 3_072)),
+  COMPACT(3, 6, 20, new NodeSize(3, 2, 1_152), new NodeSize(3, 2, 3_072)),
   MEDIUM(5, 12, 20, new NodeSize(3, 2, 1_152), new NodeSize(1, 1, 384)),
   DENSE(5, 60, 20, new NodeSize(3, 2, 1_152), new NodeSize(1, 1, 384)),
   DISTRIBUTED(5, 60, 0, new NodeSize(8, 4, 2_048), new NodeSize(2, 1, 2_048)),
