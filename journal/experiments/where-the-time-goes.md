@@ -103,3 +103,7 @@ In the first two sales, a tenth of the records was never delivered, although the
 A consumer that logged its state showed partitions that waited for the validation of their position. Its process had used all 20,000 file descriptors, so it could not connect to their new leader.
 The runs had forced one load process per machine, and each of its 312 producers had opened up to 120 direct connections, even for one write a second. The hot partition's leader reached its connection limit for the same reason.
 Only busy producers now connect to the leaders.
+
+## The final code beside release 0.3.0
+
+Single runs on these machines differ more than the changes do. So the question for a last cluster is whether `failures` has a lower p99 than release 0.3.0 in three alternating runs.
