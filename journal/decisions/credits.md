@@ -84,13 +84,16 @@ A reduced grant applied in full after a fluctuation of one producer's arrivals, 
 | The estimate follows only its lower bound upwards | passed 3 of 4 runs | It rose to 59 ms on a calm network, and the p99 was up to 875 ms |
 | The estimate is a mean, weighted by its precision (kept, with a slope of 8, for an overload during a storm) | failed 8 of 8 runs without the next row | passed 6 of 10 |
 | A token bucket admits the proven rate beyond any grant | failed 5 of 6 | failed 5 of 6; calls waited for tokens and then in the cluster |
-| **Chosen:** the bucket counts arrivals, and only selects which credit time applies | passed 8 of 8, at the first commit with it | passed 8 of 8 with 20 KB records then, and 4 to 7 of 8 in later variants; the earlier rule passed 13 of 16 |
+| **Chosen:** the bucket counts arrivals, and only selects which credit time applies | passed 8 of 8, shortly before the first commit with it | passed 8 of 8 with 20 KB records then, and 4 to 7 of 8 in later variants; the earlier rule passed 13 of 16 |
 | A queue delay that ignores single pauses | not needed with the bucket | It detected an overload later. Removed |
 | A margin of 3 standard deviations before a refusal | | A producer with 8 calls/s then needs over 300 ms to see a fivefold load. It is 1 |
 | Longer waits once the demand is near the throughput | | No gain in the recovery from a stall. Removed |
 | Refusing waiting calls when the quorum's lease ends | It refused the calls that must wait through a handover. Removed | |
 
 **Wrong guess:** that a measured path latency could replace the test of the demand. The rule is not simpler than the first one, and the short overload simulations still pass for only some seeds.
+
+At 6d7db55c, `failures` passes 4 of 4 seeds on `medium` at 80,000/s, but 1 of 4 on `small` at 8,400/s, where a paused broker is a quarter of the cluster; the others had 1,200 to 9,000 refusals.
+The short overload and the stall pass 8 of 8, and the overload with 20 KB records 4 of 8. Three variants with smaller margins passed 5 or 6 of 8 of the last, which is within the noise.
 
 A saturated destination now refuses without a queue of its own. Before, 60% of a scripted overload's refusals followed a serialization and a wait; now under 10% do.
 
