@@ -24,6 +24,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Compaction](decisions/compaction.md)
 - [Consumer groups](decisions/consumer-groups.md)
 - [Leading the elected groups from controllers that serve well](decisions/controller-leadership.md)
+- [A shard's failover in six hops](decisions/shard-failover.md)
 - [Credits](decisions/credits.md)
 - [Delayed and repeated requests](decisions/delayed-requests.md)
 - [Brokers get producer epochs in lists](decisions/epoch-lists.md)

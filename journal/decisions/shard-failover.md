@@ -54,11 +54,18 @@ Each row adds one change. The rows draw different faults, so differences below 2
 
 With one pause of a controller every 4 s in `dense`, twelve faults each, the checkouts' p99 fell from 825 to 600 ms, and the p99.9 from 995 to 694 ms.
 
-Real processes, one run each. The builds differ in more than these changes, so none of them is a comparison of alternating runs.
+Real processes in three alternating pairs: 5 controllers, 3 brokers and the load on 4 cores, with C1 only, at 1,500/s under the storm. In 48 s a shard's leader was paused four times and killed twice.
+The later build also has other changes to credits, brokers and the transport. Every run passed its history check, without a refusal or an `UNKNOWN`.
+
+| Commit | p50 | p99 | p99.9 | Longest |
+|---|---|---|---|---|
+| a0e45a42 | 350, 354, 348 | 781, 741, 765 | 895, 830, 943 | 996, 931, 1,050 |
+| e267e093 | 338, 332, 350 | 621, 598, 638 | 795, 755, 791 | 1,061, 827, 864 |
+
+The following are single runs.
 
 | Setup | Case | Result in ms |
 |---|---|---|
-| 4 cores; 6 brokers at 1,200/s before, and 3 at 2,400/s after | `storm`, and a controller is killed or paused every 10 s | p99 from 632 to 561, p99.9 from 761 to 674, longest from 873 to 786 |
 | 4 cores, 8 brokers, 5,000/s | a shard's leader is paused twice, without the storm | longest checkout 322 and 272 |
 | Stand-in, 40,000/s | `elections` | p50 387, p99 670, p99.9 807; no `UNKNOWN`. 1,931 calls were refused, probably in the ramp's backlog |
 | The same | `failures` | A paused leader was replaced after 452 and 494 ms, of which the timeout took about 350. The run had collapsed in its ramp, before any fault; after that backlog, the worst seconds' p99 was 922 to 1,499 |
