@@ -16,7 +16,7 @@ Three controllers and 12 synthetic brokers, with batched votes and decisions. Ce
 A node that is only a controller now has at most two loops, instead of eight. One was not chosen, because it was not measured under failures, when a controller leads several shards and the metadata log.
 The cost is a lower rate limit for rebuilding a controller on a large machine, since `catch.up.rate.mib` applies to each loop.
 
-From 12 processors on, a controller has one loop for every four. At 200,000 commits/s per shard, a leader [needs a loop of its own](../experiments/batched-shards.md#the-leaders-event-loop).
+Commit 5e837ed3 gave a large controller one loop for every four processors. It [committed no more](../experiments/batched-shards.md#the-leaders-event-loop) at a million per second, and was reverted.
 
 ## Brokers
 

@@ -38,6 +38,22 @@ The profile is flat: the hash maps take 15%, the codec 13%, two digests 6%, capt
 **That gain is within the noise.** `SHARD_COUNT=1 scripts/measure-controllers 1 40 150000 14 10` took 7.96, 6.72 and 6.63 µs before, and 7.83, 6.25 and 6.76 µs after.
 In the first round both versions fell behind, and the later one committed only 92%. The benchmark has no credits, so it does not recover from a backlog. A commit still allocates about 20 objects on its leader.
 
+The full benchmark **still fails**. These are three alternating runs on an idle 32-core machine, with heaps of 2 GiB and empty stores.
+
+| | 59604ff9, with 2 loops | 2802fcc1, with 8 loops and paced replication |
+|---|---|---|
+| Committed, of 37.5 million | 32%, 42%, 46% | 33%, 41%, 47% |
+| The busiest loop | 96%, 95%, 96% | 91%, 92%, 94% |
+| The busiest controller's cores | 2.9, 3.7, 2.4 | 2.7, 3.3, 4.2 |
+| `OVERLOADED`, in millions | 20, 19, 20 | 23, 23, 22 |
+| `NOT_LEADER`, in millions | 0.5, 0.02, 0 | 2.8, 3.2, 5.6 |
+
+The key stores' threads took at most a third of a core per controller, and a third of the machine was idle. So the limit is the leader's loop.
+**Wrong guess:** that a loop of its own would suffice. Eight loops gained nothing, and leaders moved more often, so the default is two again. Whether the loops or the pacing moved them was not separated.
+
+A saturated leader commits far less than it does just below saturation. The likely cause, not confirmed, is that the synthetic brokers lack `ShardSender`'s window and resend 17 million checkouts:
+an iteration then reads up to 1 MiB from each of 200 connections, and only 40,000 commits start per round of replication. The next steps are that window in the benchmark, and a leader's path on arrays or more shards.
+
 ## Where the time is now
 
 With one loop at 150,000/s on four shared cores, the controllers took 17 µs:

@@ -39,13 +39,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class ServerProcess {
   private static final Logger LOG = LoggerFactory.getLogger(ServerProcess.class);
-  private static final int MAX_DEFAULT_LOOP_COUNT = 8;
+  private static final int MAX_BROKER_LOOP_COUNT = 8;
 
-  /**
-   * More than two loops only divide the batches, except at a rate whose key stores take most of the
-   * processors; see journal/decisions/event-loop-count.md.
-   */
-  private static final int PROCESSORS_PER_CONTROLLER_LOOP = 4;
+  /** Further loops only divide the batches; see journal/decisions/event-loop-count.md. */
+  private static final int MAX_CONTROLLER_LOOP_COUNT = 2;
 
   private static final int MAX_LOOP_COUNT = 256;
   private static final Duration RESERVE_INTERVAL = Duration.ofSeconds(10);
@@ -195,11 +192,7 @@ public final class ServerProcess {
     int loopCount = settings.getInteger(Setting.EVENT_LOOP_COUNT, 0, MAX_LOOP_COUNT);
     int processorCount = Runtime.getRuntime().availableProcessors();
     int maxDefaultCount =
-        config.roles().contains(Role.BROKER)
-            ? MAX_DEFAULT_LOOP_COUNT
-            : Math.max(
-                2,
-                Math.min(processorCount / PROCESSORS_PER_CONTROLLER_LOOP, MAX_DEFAULT_LOOP_COUNT));
+        config.roles().contains(Role.BROKER) ? MAX_BROKER_LOOP_COUNT : MAX_CONTROLLER_LOOP_COUNT;
     return loopCount > 0 ? loopCount : Math.min(maxDefaultCount, (processorCount + 1) / 2);
   }
 

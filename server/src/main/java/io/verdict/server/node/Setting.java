@@ -49,7 +49,7 @@ public enum Setting {
       "The racks whose nodes [should lead](operations.md#three-regions), best first, separated by commas. Give every controller the same value."),
   EVENT_LOOP_COUNT(
       "0",
-      "The number of event loops. 0 means half the processors, rounded up: at most 8. A node that is only a controller has at most 2, or one for every four processors."),
+      "The number of event loops. 0 means half the processors, rounded up: at most 8 on a broker, and 2 on a node that is only a controller."),
   WARM_UP_ENABLE(
       "true",
       "Lets a node that starts without traffic [compile its code](operations.md#the-warm-up) on scratch data."),
