@@ -15,6 +15,7 @@ fetch responses then form batches without further waits. So a loop with ticks it
 |---|---|
 | Ticks start at 1,500 writes/s per loop, or at 500 under contention | Below that a tick merges too few |
 | Consecutive writes of one connection count once | A serial producer never waits, however wide its transactions are |
+| A flush waits only behind a held write of its own connection | Transactions with three flushes waited for three ticks: see [the other interfaces](../experiments/transport-cost.md#other-interfaces) |
 | Writes above 8 KiB do not count | They fill packets by themselves. A simulated overload with 20 KB records that missed its p99 prompted this rule, but that was no evidence: half of its seeds miss it without ticks |
 | Contention doubles the tick, until it collects 24 writes | Longer ticks cost latency, so they need scarce processors |
 | A long round trip between nodes counts as contention, for ticks of up to 4/3 of it | On 60 separate machines a hop took 7 to 12 ms while the loops found free processors, so at 1,000 writes/s no loop had ticks. This rule is not yet measured there |

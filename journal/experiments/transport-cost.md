@@ -30,6 +30,21 @@ message per write and two per answer, in one packet. The difference is the work 
 | [Inlined coders](../decisions/wire-codec.md#inlined-records-and-varints-by-the-word) | 14% of the codec |
 | [Fewer probes](../decisions/gateway.md#fewer-probes) | 1.9 probes a second from an idle producer instead of 3.4, in the simulator |
 
+## Other interfaces
+
+Release 0.3.0 and 5e3ff598 ran side by side on the same five cores, each with one controller, three brokers and its own load of 60 producers, for 8 s after 30 s.
+The machine's other load varied greatly, so only the two halves of a cell compare. Cells are 0.3.0; new, as the median second's p50 in ms and the servers' µs.
+
+| Interface | | | |
+|---|---|---|---|
+| HTTP, 1,000/s | 43, 683; 77, 633 | 11, 1,081; 6.8, 1,195 | |
+| Mutual TLS, 2,500/s | 11, 526; 9.3, 376 | 78, 245; 59, 221 | 84, 372; 52, 352 |
+| Three flushes, 2,000/s | 36, 513; 40, 414 | 50, 392; 62, 283 | 109, 375; 149, 316 |
+| `VerdictKafkaProducer`, 1,000/s | 7.1, 767; 6.6, 747 | both fell behind | |
+
+The only consistent loss was the latency with flushes, each of which waited for a tick. A flush no longer does.
+At 2,000/s and above over HTTP, cold clusters of either version often never recovered from the load's timeouts of 2 s, after which it opens new connections. Those runs committed almost nothing, and are not in the table.
+
 ## What is left
 
 A broker's loops after the first two changes, with two loops each at 12,000/s, took 111 µs:

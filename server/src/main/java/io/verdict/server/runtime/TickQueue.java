@@ -40,10 +40,14 @@ final class TickQueue {
     this.handler = handler;
   }
 
-  /** Returns false unless {@code message} is a write, which the handler gets now or at the tick. */
+  /** Returns true if the handler gets {@code message} from this queue, now or at the tick. */
   boolean offerMessage(Connection connection, Message message) {
     Write write = isReleasing ? null : findWrite(message);
     if (write == null) {
+      return false;
+    }
+    // Each flush would wait for a tick of its own, so it waits only to keep its producer's order.
+    if (message instanceof Write && !connections.contains(connection)) {
       return false;
     }
     // One producer may be waiting for each answer, and then a tick would merge nothing.

@@ -74,8 +74,16 @@ class TickQueueTest {
   }
 
   @Test
+  void passesTheFlushOfAnotherProducerAtOnce() {
+    dispatchMessages(producer, createVotingWrite(1));
+    dispatchMessages(new RecordingConnection(null, "User:producer"), createWrite(2, 10));
+
+    assertThat(handledSequences).containsExactly(2L);
+  }
+
+  @Test
   void keepsTheOrderWhenTicksEnd() {
-    dispatchMessages(producer, createWrite(1, 10));
+    dispatchMessages(producer, createVotingWrite(1));
     tickDelayNanos = 0;
     dispatchMessages(producer, createWrite(2, 10));
     simulator.runFor(TICK_DELAY);
@@ -86,7 +94,7 @@ class TickQueueTest {
 
   @Test
   void releasesWritesAboveItsByteLimit() {
-    dispatchMessages(producer, createWrite(1, 10), createWrite(2, TickQueue.MAX_HELD_BYTES));
+    dispatchMessages(producer, createVotingWrite(1), createWrite(2, TickQueue.MAX_HELD_BYTES));
 
     assertThat(handledSequences).containsExactly(1L, 2L);
   }
@@ -101,13 +109,13 @@ class TickQueueTest {
         createWrite(3, 10));
     assertThat(arrivalCount).isEqualTo(1);
 
-    dispatchMessages(new RecordingConnection(null, "User:producer"), createWrite(1, 10));
+    dispatchMessages(new RecordingConnection(null, "User:producer"), createVotingWrite(1));
     assertThat(arrivalCount).isEqualTo(2);
   }
 
   @Test
   void countsNoLargeWrite() {
-    dispatchMessages(producer, createWrite(1, TickQueue.MAX_COUNTED_BYTES + 1));
+    dispatchMessages(producer, createVotingWrite(1, TickQueue.MAX_COUNTED_BYTES + 1));
 
     assertThat(arrivalCount).isZero();
   }
@@ -122,7 +130,13 @@ class TickQueueTest {
   }
 
   private static VotingWrite createVotingWrite(long sequence) {
+    return createVotingWrite(sequence, 10);
+  }
+
+  private static VotingWrite createVotingWrite(long sequence, int batchBytes) {
     return new VotingWrite(
-        createWrite(sequence, 10), new CommitPart(0, 1, new byte[1]), new ReturnAddress(1, 0, 1));
+        createWrite(sequence, batchBytes),
+        new CommitPart(0, 1, new byte[1]),
+        new ReturnAddress(1, 0, 1));
   }
 }
