@@ -110,16 +110,19 @@ That has no test: a producer that already refuses calls caps its credit time at 
 
 ### On 32 cores
 
-Each row is one run of 2402d82e on JDK 25, and passed its history check.
+Each row is one run, unless stated of 2402d82e, on JDK 25, and passed its history check.
 
 | Case | Result |
 |---|---|
-| `failures` on the stand-in | **Not confirmed:** the run was stopped after 230 s, without a report. Before the floor for cold nodes, three runs collapsed during the ramp, at 20,000 to 30,000/s and before any fault |
+| `failures` on the stand-in, 35 s, at ba366941 | **Still worse than release 0.3.0:** p99 7.0 s, p99.9 10.1 s and 1.4 million refusals. The storm's first 10 s committed 18,500/s, and the later faults' worst seconds had a p99 of 1.3 to 1.6 s. The ramp passed; before the floor for cold nodes, three runs collapsed in it. An earlier run was stopped after 230 s, without a report |
 | 40,000/s at once on a new stand-in, 30 s | No checkout failed, but the p99 was 22.6 s. The throughput reached 40,000/s after 15 s |
 | `medium`, 140,000/s and then 350,000/s offered, 12 s each | 67,000 to 75,000/s, and then 24,000 to 62,000/s; commit p99 1.5 s, against 1.3 s in an earlier run; no `UNKNOWN` |
 | 10,000 producers at 30,000/s | 11,000/s. The load took 15 cores and the servers 8, on a host that withheld CPU. Calls were late at 500/s already |
 
-**Open:** a producer with 3 calls/s cannot tell a surge from chance, and repays a debt after almost every call, which probably explains 1 call/s each. Its gateway has enough calls to decide that.
+**Open:** the simulator does not reproduce the stand-in's onset, whose cause was not measured. The bucket drains with the throughput, so a real loss of capacity, such as by compiling the faults' code, also counts as a higher demand.
+Draining it with the lasting demand was not tried.
+
+A producer with 3 calls/s cannot tell a surge from chance, and repays a debt after almost every call, which probably explains 1 call/s each. Its gateway has enough calls to decide that.
 And an overload that began without a higher demand could keep the 1.5 s, since a smaller window lowers the throughput on shared processors.
 
 ## Resends
