@@ -144,6 +144,8 @@ class BrokerFailoverTest {
     // The offsets are those of the setup's record, the aborted attempt and its retry.
     Partition late = scenario.cluster.findLeader(lateGroupId).findPartition(lateGroupId);
     assertThat(countHopsUntil(() -> late.getLastStableOffset() == 3)).isLessThanOrEqualTo(12);
+    scenario.runFor(ofMillis(100));
+    assertThat(recordCounts[lateIndex]).isEqualTo(2);
   }
 
   @Test
