@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.protocol.message.DecisionReadMessage.DecisionRead;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.ProposedAppointments;
 import io.verdict.protocol.message.GatewayMessage.ClientRequest;
@@ -66,6 +67,10 @@ class BrokerFailoverTest {
         (source, target, message) -> {
           if (message instanceof ProposedAppointments && proposalNanos == 0) {
             proposalNanos = scenario.context.getNowNanos();
+          }
+          // The bounds must hold without a deferral, whose reads also find an outcome.
+          if (message instanceof DecisionRead) {
+            return SimulatedNetwork.Interceptor.DROP;
           }
           if (message instanceof Forward && source.equals(producer.process.getHost())) {
             gatewayHost = target;

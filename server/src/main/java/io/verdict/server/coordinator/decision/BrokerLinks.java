@@ -135,7 +135,11 @@ public final class BrokerLinks {
       relays = new Connection[peer.loopCount()];
       relaysByNodeId.put(nodeId, relays);
     }
-    relays[peer.loopIndex()] = relay;
+    if (!relay.equals(relays[peer.loopIndex()])) {
+      relays[peer.loopIndex()] = relay;
+      // Opens the fallback. Votes pause during a failover, when a handshake would delay the aborts.
+      cluster.getConnection(nodeId, peer.loopIndex());
+    }
   }
 
   private @Nullable Connection findRelay(int nodeId, int groupId) {
