@@ -4,9 +4,9 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.verdict.protocol.message.DecisionReadMessage.DecisionRead;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.ProposedAppointments;
+import io.verdict.protocol.message.DecisionReadMessage.DecisionRead;
 import io.verdict.protocol.message.GatewayMessage.ClientRequest;
 import io.verdict.protocol.message.GatewayMessage.Forward;
 import io.verdict.protocol.message.GatewayMessage.RetriableWrite;

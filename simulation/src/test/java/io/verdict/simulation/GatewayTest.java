@@ -53,7 +53,8 @@ class GatewayTest {
           }
           return dropFilter.test(sent) ? SimulatedNetwork.Interceptor.DROP : 0;
         });
-    for (int count = 0; count < 20; count++) {
+    // At this rate, a producer connects to the leaders after about 20 checkouts.
+    for (int count = 0; count < 25; count++) {
       measureCheckout();
       scenario.runFor(ofMillis(100));
     }
