@@ -33,6 +33,14 @@ the controllers' own traffic at 60 brokers was 6,870. The commit's p50 stayed at
 
 Lookups, stock producers' requests and epoch lists are outside it. So are the periodic messages beyond 500 brokers, and those of more than about two loops per broker.
 
+On real processes, `scripts/measure-controllers 3 12 40000 12 8` ran three times alternately on three busy cores, at 59604ff9 and d51c37d4. Of these changes, it exercises mainly the paced replication.
+
+| | Before | After |
+|---|---|---|
+| The controllers' µs per commit | 33.7, 32.8, 29.2 | 33.8, 26.4, 26.5 |
+| p50 in ms | 17.8, 7.3, 4.7 | 12.0, 5.2, 4.8 |
+| p99 in ms | 94, 21, 22 | 94, 19, 11 |
+
 ## 200 brokers: missed
 
 | Scale | Before | After | Limit |
