@@ -84,3 +84,10 @@ A site with one controller and two of six brokers was cut off for 13 s, three ti
 | Paced by `BackgroundQueue`, unless the quorum needs it (the commit "Pace a returning voter's catch-up like a rebuild") | 111, 35, 28 |
 
 With all nodes on the same cores, one return each had 342 and 264 ms, so most of that disturbance is the returning nodes' own CPU. The pacing was not kept: the first return then disturbed for 8 s instead of 4, and on a busy loop it lengthens the time in which a further failure costs the quorum.
+
+## Two waits that other random draws exposed
+
+- **A cold connection delayed an abort by a handshake.** A shard pushes on the connection of a broker's votes only for 100 ms after the last one. It now opens its fallback when the first vote arrives.
+  In `BrokerFailoverTest`, the bystander's delivery fell from 6 hops to at most 4.
+- **A producer that lost both gateways could draw its silent standby again,** and then needed 1.17 to 1.46 s in `PartitionLeadershipTest`. It now skips that broker, and the test's bound of 1 s holds.
+  A draw of another failed broker or controller can still cost 0.2 to 0.4 s each.

@@ -298,6 +298,10 @@ final class GatewayPool {
     BrokerMetadata current =
         active != null && active.isPreferred() ? metadata.getBroker(active.nodeId) : null;
     candidates.remove(current);
+    // If both gateways have failed, the metadata cannot show it.
+    if (standby != null && comparisons.isGatewaySilent() && candidates.size() > 1) {
+      candidates.remove(metadata.getBroker(standby.nodeId));
+    }
     // The local brokers may be unreachable before the metadata shows it.
     boolean hasLocalFailures = standby == null && attemptCount >= 2;
     if (!hasLocalFailures && candidates.stream().anyMatch(this::isLocal)) {
