@@ -1,5 +1,6 @@
 package io.verdict.server.controller;
 
+import java.util.function.IntPredicate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -107,6 +108,12 @@ final class BrokerLiveness {
   @Nullable BrokerSession getUpSession(int nodeId) {
     BrokerSession session = sessions.get(nodeId);
     return session != null && session.isUp() ? session : null;
+  }
+
+  /** Marks the silent brokers that their peers miss too, which no fault of this controller explains. */
+  void recordMissedBrokers(IntPredicate isMissed) {
+    sessions.forEach(
+        (nodeId, session) -> session.isMissedByPeers = !session.isUp() && isMissed.test(nodeId));
   }
 
   List<BrokerSession> listUpSessions() {
@@ -267,7 +274,7 @@ final class BrokerLiveness {
           session.exited
               ? Status.DOWN
               : nowNanos - session.lastHeartbeatNanos > sessionTimeoutNanos
-                  ? silentStatus
+                  ? (session.isMissedByPeers ? Status.DOWN : silentStatus)
                   : session.status;
       changed |= status != session.status;
       session.status = status;

@@ -30,6 +30,9 @@ final class BrokerSession {
   long upSinceNanos;
   boolean isHeardByPeers;
 
+  /** Whether this broker is not up, and its peers report it as silent too. */
+  boolean isMissedByPeers;
+
   /** While a single peer reports its silence, the silence that load explains; otherwise -1. */
   long witnessedToleranceNanos = -1;
 

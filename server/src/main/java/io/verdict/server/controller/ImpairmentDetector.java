@@ -81,6 +81,7 @@ final class ImpairmentDetector {
     long nowNanos = loop.getActiveNanos();
     List<BrokerSession> sessions = liveness.listUpSessions();
     HealthTable table = createTable(sessions, nowNanos);
+    liveness.recordMissedBrokers(nodeId -> table.findSilence(nodeId) != null);
     Supplier<BrokerAssignments> assignments =
         Suppliers.memoize(() -> new BrokerAssignments(metadata));
     boolean changed = false;
