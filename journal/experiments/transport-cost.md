@@ -37,12 +37,12 @@ The machine's other load varied greatly, so only the two halves of a cell compar
 
 | Interface | | | |
 |---|---|---|---|
-| HTTP, 1,000/s | 43, 683; 77, 633 | 11, 1,081; 6.8, 1,195 | |
+| HTTP, 1,000/s | 43, 683; 77, 633 | 11, 1,081; 6.8, 1,195 | 43, 662; 42, 739 |
 | Mutual TLS, 2,500/s | 11, 526; 9.3, 376 | 78, 245; 59, 221 | 84, 372; 52, 352 |
 | Three flushes, 2,000/s | 36, 513; 40, 414 | 50, 392; 62, 283 | 109, 375; 149, 316 |
 | `VerdictKafkaProducer`, 1,000/s | 7.1, 767; 6.6, 747 | both fell behind | |
 
-The only consistent loss was the latency with flushes, each of which waited for a tick. A flush no longer does.
+The only consistent loss was the latency with flushes, each of which waited for a tick. A flush no longer does, which was not timed again. HTTP cost about 11% more in two of three pairs, for an unknown reason.
 At 2,000/s and above over HTTP, cold clusters of either version often never recovered from the load's timeouts of 2 s, after which it opens new connections. Those runs committed almost nothing, and are not in the table.
 
 ## What is left

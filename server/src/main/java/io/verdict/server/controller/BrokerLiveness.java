@@ -1,6 +1,5 @@
 package io.verdict.server.controller;
 
-import java.util.function.IntPredicate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +110,9 @@ final class BrokerLiveness {
     return session != null && session.isUp() ? session : null;
   }
 
-  /** Marks the silent brokers that their peers miss too, which no fault of this controller explains. */
+  /**
+   * Marks the silent brokers that their peers miss too, which no fault of this controller explains.
+   */
   void recordMissedBrokers(IntPredicate isMissed) {
     sessions.forEach(
         (nodeId, session) -> session.isMissedByPeers = !session.isUp() && isMissed.test(nodeId));
