@@ -36,6 +36,7 @@ The *storm* adds 300 ms fsync stalls, 50 ms of jitter and clock skew, and depose
 | d4d78d27 | An upgrade from 0.3.0 with old and new clients, single, a restore | 205,173 | None |
 | d4d78d27 | Mixed, the storm, preferred racks | 66,992 | **611 late resolutions** |
 | d4d78d27 | Single, a wiped broker, floods, nine brokers | 375,779 | None |
+| 48d37add | Single, pauses and cut links of several nodes or a rack, preferred racks | 131,813 | None |
 
 ## Findings
 
