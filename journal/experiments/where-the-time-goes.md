@@ -107,3 +107,47 @@ Only busy producers now connect to the leaders.
 ## The final code beside release 0.3.0
 
 Single runs on these machines differ more than the changes do. So the question for a last cluster is whether `failures` has a lower p99 than release 0.3.0 in three alternating runs.
+
+Commit 3e7bbbd4 and the release alternated on one cluster, each with new nodes, a warm-up of 55 s and 100 s of `failures`. Every check passed, and no checkout failed or ended as `UNKNOWN`.
+
+| Run | Version | p50 | p99 | p99.9 | Refusals | Server CPU each |
+|---|---|---|---|---|---|---|
+| 1 | new | 463 | 1,118 | 1,697 | 0 | 746 µs |
+| 2 | 0.3.0 | 561 | 1,888 | 3,254 | 4,625 | 933 µs |
+| 3 | new | 445 | **4,020** | 5,374 | 20,617 | 774 µs |
+| 4 | 0.3.0 | 459 | 1,079 | 1,449 | 0 | 940 µs |
+| 5 | new | 530 | 1,594 | 2,298 | 0 | 770 µs |
+| 6 | 0.3.0 | 501 | 1,935 | 2,984 | 156,658 | 962 µs |
+
+**The CPU cost fell by 19%, and the p99 shows no gain.** The target of 800 ms is missed. The table of the new code follows, with one further run of 30 s without faults.
+
+| | Limit | Without faults | Limit | Under `failures`, run 5 |
+|---|---|---|---|---|
+| **p50; p90; p99; p99.9** | **15** | **121; 201; 353; 572** | **240; p99 500** | **530; 987; 1,594; 2,298** |
+| To the slowest partition, with its tick | 1.2 | 15 / 72 | 26 | 52 / 131 |
+| Its replication | 2.9 | 17 / 73 | 53 | 92 / 256 |
+| The vote's pacing, resends and hop | 2.7 | 10 / 33 | 28 | 51 / 133 |
+| The shard's key lookup and replication | 2.9 | 19 / 21 | 53 | 105 / 204 |
+| The push, or the answer | 2.7 | 9 / 56 | 28 | 50 / 165 |
+| Waiting for earlier transactions | 0 | 34 / 71 | 0 | 93 / **902** |
+| The fetch | 2.4 | 17 / 108 | 52 | 90 / 119 |
+| **Cores of a broker: median; 90%; last** | | | | |
+| Computing | | 0.46; 0.56; 0.66 | | 0.39; 0.45; 0.55 |
+| Sending | | 1.00; 1.17; 1.40 | | 0.78; 0.88; 1.01 |
+| Idle, waiting for the disk | | 0.22; 0.31; 0.43 | | 0.12; 0.16; 0.17 |
+| Taken by the host | | 0.41; 1.45; 2.54 | | 0.66; 1.66; 2.38 |
+| Idle, waiting for messages | | 1.73; 2.27; 2.42 | | 2.04; 2.58; 3.22 |
+| Packets received per second | | 6,900; 7,800; 9,200 | | 4,400; 5,000; 5,700 |
+| **Cores of a controller: median; last** | | | | |
+| Computing | | 0.88; 0.92 | | 0.72; 1.00 |
+| Sending | | 1.86; 1.95 | | 1.22; 1.48 |
+| Taken by the host | | 0.87; 2.63 | | 1.55; 3.18 |
+| Idle, waiting for messages | | 3.85; 4.67 | | 4.22; 4.98 |
+| Packets received per second | | 22,100; 22,800 | | 6,700; 10,800 |
+
+**What stands in the way.**
+
+- **One slow machine delays every checkout.** Its open transactions hold back nearly all partitions, which is 902 of the slowest 1%'s 1,931 ms. These hosts take up to 3 cores from a machine at any time, and that varies more than the two versions do.
+- **A shard's return to its preferred controller is as costly as a failure.** Run 3's p99 is one such return, to a controller that had restarted and finished its warm-up. For the next 8 s its busiest thread ran
+  63 to 88% of the time, its compiler took up to 0.8 cores and its host about 2. The shard was then taken from it as silent. Its other intervals had a worst second of at most 979 ms. So the warm-up is not enough.
+  Not tried: returning a shard only when the present leader's load needs that, or only after the controller has led without harm.
