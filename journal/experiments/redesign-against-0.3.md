@@ -24,3 +24,18 @@ The host withheld CPU in the first three runs, so only the last three compare we
 - **A serial commit** is unchanged.
 - **The peak** costs 12% less CPU, far from the target of 60 µs. The rates overlap, and the new p99 was the worst in two runs.
   The new version held about 100,000 to 112,000/s, but every run had intervals at 29,000 to 54,000/s. Their cause was later found in [the disk](broker-costs.md), and 0.3.0's summary has no rates per interval.
+
+## After the work on the transport and the brokers
+
+Commit c75e8e38 alternated with b5d44df6 in the same way on another machine, with 15 s at 40,000/s and a peak of 10 s after 10 s. Every check passed. The new version has two event loops per broker, and fewer load threads.
+
+| Run | Version | vCPU wait, s | At 40,000/s | Serial commit p50, ms | Peak |
+|---|---|---|---|---|---|
+| 1 | 0.3.0 | 299 | 44 / 141; 336 µs | 3.0 | 69,214/s; 191 / 302; 222 µs |
+| 2 | new | 142 | 18.2 / 105; 261 µs | 2.5 | 97,098/s; 124 / 300; 144 µs |
+| 3 | 0.3.0 | 37 | 18.9 / 71; 375 µs | 2.4 | 101,478/s; 140 / 242; 174 µs |
+| 4 | new | 3 | 12.5 / 84; 275 µs | 2.1 | 111,928/s; 114 / 211; 131 µs |
+| 5 | 0.3.0 | 24 | 18.1 / 93; 381 µs | 2.0 | 90,623/s; 141 / 227; 181 µs |
+| 6 | new | 10 | 13.9 / 108; 297 µs | 2.4 | 114,272/s; 115 / 254; 132 µs |
+
+A checkout costs about a quarter less CPU at both rates. The p99 at 40,000/s is no better, and was higher in the two quiet pairs. [The dips come from the disk](broker-costs.md).
