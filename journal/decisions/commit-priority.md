@@ -36,3 +36,11 @@ One controller, three brokers and the load shared four cores, at 5,000 checkouts
 That run preceded one fix. A read was charged 128 KiB at its start, and its refund came too late to start the next one. So a consumer that lagged slightly on many partitions got only 64 reads per second.
 
 One run on the compact setup at 55,000 checkouts per second says nothing about the priority, because that machine's peak was 50,555. It fell behind when the replays began, at 102 MB/s, and did not recover. The target at half of the peak is unmeasured there.
+
+## The pacing rules in release 0.4
+
+While an event loop has at least 100 transactional writes per second, it paces consumers' disk reads, batches of 4 KiB or more outside transactions, compaction, and the copying for a moved replica.
+These share a rate that grows while the loop has spare capacity. On a busy loop it is 8 MiB/s, or three times the rate of the transactions' writes. The consumer with the least lag reads first. A replica that catches up after a failure is not paced.
+
+A loaded broker also holds back Kafka's Produce requests, and stops reading their connections, so that they leave its credit to native producers. It refuses none for that reason, and never delays `acks=0`.
+Each connection keeps about 512 KiB/s, so a Java producer with default settings sends its buffer before a record expires. Hundreds of bulk producers therefore still need a quota.

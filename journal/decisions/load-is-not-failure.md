@@ -62,3 +62,16 @@ Both runs were overloaded from their ramp on, which was too steep, so they say n
 The probes are still per pair of event loops, and `NodeLink`, the brokers' heartbeats and the gateways' polls are separate, so an idle cluster sends as many messages as before.
 Only a loop with producers sends fewer, because the answers to its polls replace its pings to the controllers.
 One probe per pair of nodes would save at most 80 of a loaded two-loop broker's 9,300 packets per second (*estimate*), and would not find a stalled loop.
+
+## The complete rules for brokers in release 0.4
+
+The operations manual gives only a summary of these limits on demotions.
+
+- A busy broker is only reported as suspected, and gets no leadership from a slow peer. It is busy if its event loops use over 1.2 times the CPU at which any broker has stayed fast in the last minute, or if its own queue explains its round trip. That calls for more capacity, or less skewed record keys.
+- Brokers that share a partition are demoted one at a time. The last of them is not demoted for a silence or a disk stall if both others have had a brief one within a minute.
+- At most a third of the brokers are demoted at once. Under load, slowness and packet loss demote at most a third per minute, and wait for 6 s after two such demotions on other racks.
+- The threshold for silence rises to 1.5 times the pauses that a tenth of the brokers have had in the last 10 s, and to six times the broker's last queue delay. On saturated machines, those for silence and round trips also rise to six times the event loops' scheduling delay, at most 1 s.
+
+A broker that exits, stops, is silent for 1 s or has a disk stall of 6 s always loses its leaderships. They are divided among its peers by their traffic. If only one peer reports the silence, the broker is down after 0.5 s without a heartbeat.
+
+A packet loss of 5% is near the threshold of `PACKET_LOSS`. Leaderships return in growing batches, 4 s apart.
