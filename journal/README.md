@@ -47,6 +47,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Committing a database transaction with the records](decisions/jdbc-commit.md)
 - [Every KIP-848 join gets an unused epoch](decisions/join-epochs.md)
 - [Kafka's Producer interface on the native client](decisions/kafka-producer-interface.md)
+- [How brokers answer each Kafka client](decisions/kafka-client-rules.md)
 - [The Kafka protocol](decisions/kafka-protocol.md)
 - [Transaction protocol V1, for librdkafka](decisions/kafka-transactions-v1.md)
 - [One broker is the leader of every partition for kafkajs](decisions/kafkajs-proxy.md)
@@ -56,6 +57,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Partition leadership follows service](decisions/leadership-follows-service.md)
 - [Routing around a failed link](decisions/link-routing.md)
 - [Load is not failure](decisions/load-is-not-failure.md)
+- [A manual for a newcomer](decisions/manual.md)
 - [Memory budgets](decisions/memory-budgets.md)
 - [Native client](decisions/native-client.md)
 - [Recovery is offline](decisions/offline-recovery.md)

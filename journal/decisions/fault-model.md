@@ -62,3 +62,17 @@ An independent reviewer repeated these attempts and added three, on paper. The a
 | Refuse a key whose creation time follows the old generation's last log entry | After an ordinary restart every new key has such a time, and promise 2 requires its answer. |
 | Refuse only the closure or commit of a new key until a broker has connected | The resolution of an unstored key is a closure, which promise 2 requires with every broker down. |
 | A client property that names the lowest acceptable generation | This does distinguish the executions, but only if the operator sets it on every client after each recovery. It would be a remedy for disks that nobody can reach to erase, not a fix. |
+
+## Tests of the remedies
+
+| Case | Test |
+|---|---|
+| Every node is rolled back | `BackupIT.restoredClusterKeepsTheBackupAndReportsTheLoss` restores a backup instead. |
+| A snapshot from the last second | `NodeIdentityTest.race11ControllerWithoutItsDataFormsNoMajorityWithALaggingOne` starts the node empty, but with an earlier commit. |
+| A recovered partition lacks committed records | `RecoveryIT.auditDoesNotVerifyAPartitionThatLostRecords` tests both reports. No test covers the reconciliation. |
+| A lost topic is created again | No test covers the remedy. |
+| A transactional id runs through a loss | `LossDeclarationTest.latestTransactionIsLostUntilItsIdOpensAgain` opens the id again, but does not commit with the new producer. |
+| An uninspected broker returns | `MetadataRecoveryTest.keepsUnknownBrokersReplicaDespiteAnOutdatedSurvivor` inspects it. |
+| Excluded controllers return | `ExcludedMajorityTest` tests the refusals, and `RecoveryProcedureTest.excludedControllersHaltWithoutErasingAnything` tests that they halt once they reach a recovered node. |
+| An outage ages keys | `LossDeclarationTest.keyWithoutACreationTimeNeedsTheAcknowledgementOfTheLatestLoss` commits such a key, but not after an outage. |
+| Isolated brokers run through a restore | `BackupIT.restoredClusterKeepsTheBackupAndReportsTheLoss` stops every node first. `ConflictingHistoryTest.runningBrokersThatMissedTheRestoreHalt` tests that such brokers halt. |
