@@ -117,8 +117,8 @@ Each was planted alone and run against the package's simulator tests.
 
 | Bug | Caught by |
 |---|---|
-| cached producer check after a drop | `race6RetransmissionAfterSequenceStateIsDroppedIsRejected` |
-| skipped write acknowledged | `race7AbandonedWriteIsNeverAcknowledgedAsDuplicate` |
+| cached producer check after a drop | `raceRetransmissionAfterSequenceStateIsDroppedIsRejected` |
+| skipped write acknowledged | `raceAbandonedWriteIsNeverAcknowledgedAsDuplicate` |
 | duplicate acknowledged before its original commits | `PartitionModelTest` |
 | stale metadata followed | `keepsReplicaWhileMetadataPredatesItsAssignment` |
 | appointment of an earlier incarnation accepted | at first nothing; now `ignoresAppointmentOfPreviousIncarnation` |

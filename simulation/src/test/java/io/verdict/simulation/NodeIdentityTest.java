@@ -133,7 +133,7 @@ class NodeIdentityTest {
   }
 
   @Test
-  void race10OldCopyIsDetectedHoweverOftenItRestarts() {
+  void raceOldCopyIsDetectedHoweverOftenItRestarts() {
     Scenario scenario = Scenario.startCluster(3, 3, 1);
     SimulatedNode node = scenario.cluster.controllers.get(1);
     long directoryId = node.getDirectoryId();
@@ -263,7 +263,7 @@ class NodeIdentityTest {
   }
 
   @Test
-  void race10AllNodesRestartAtOnceWithRecycledWalFiles() {
+  void raceAllNodesRestartAtOnceWithRecycledWalFiles() {
     Scenario scenario = Scenario.startClusterWithTinyStorage();
     List<Long> directoryIds = listDirectoryIds(scenario);
 
@@ -290,7 +290,7 @@ class NodeIdentityTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void race11ControllerWithoutItsDataFormsNoMajorityWithALaggingOne(boolean isWiped) {
+  void raceControllerWithoutItsDataFormsNoMajorityWithALaggingOne(boolean isWiped) {
     Scenario scenario = Scenario.startCluster(3, 3, 1);
     SimulatedNode nodeA = scenario.cluster.controllers.get(0);
     SimulatedNode nodeB = scenario.cluster.controllers.get(1);

@@ -80,7 +80,7 @@ class SlowTransactionTest {
   }
 
   @Test
-  void race2LaterCommitOfTheSameProducerWaitsAlone() {
+  void raceLaterCommitOfTheSameProducerWaitsAlone() {
     passSlowTransaction();
     CompletableFuture<Outcome> later =
         slowProducer.getClient().commitTransactionAsync(sendRecord(slowProducer));
@@ -94,7 +94,7 @@ class SlowTransactionTest {
   }
 
   @Test
-  void race2LaterCommitCompletesWhileTheEarlierTransactionStaysOpen() {
+  void raceLaterCommitCompletesWhileTheEarlierTransactionStaysOpen() {
     passSlowTransaction();
 
     assertThat(commitRecord(slowProducer)).isEqualTo(5);
@@ -102,7 +102,7 @@ class SlowTransactionTest {
   }
 
   @Test
-  void race2TransactionsThatWaitForEachOtherInTwoPartitionsBothCommit() {
+  void raceTransactionsThatWaitForEachOtherInTwoPartitionsBothCommit() {
     passSlowTransaction();
     VerdictProducer<byte[], byte[]> client = slowProducer.getClient();
     var auditRecord =
@@ -122,7 +122,7 @@ class SlowTransactionTest {
   }
 
   @Test
-  void race2LaterFlushOfTheSameProducerCompletes() {
+  void raceLaterFlushOfTheSameProducerCompletes() {
     passSlowTransaction();
     Transaction later = sendRecord(slowProducer);
     awaitResult(slowProducer.getClient().flushTransactionAsync(later));
@@ -132,7 +132,7 @@ class SlowTransactionTest {
   }
 
   @Test
-  void race4TransactionWhoseCommitRequestIsLostBlocksNoReaderAndReportsItsNewOffset() {
+  void raceTransactionWhoseCommitRequestIsLostBlocksNoReaderAndReportsItsNewOffset() {
     dropFilter =
         (target, message) ->
             message instanceof ClientRequest request
@@ -146,14 +146,14 @@ class SlowTransactionTest {
   }
 
   @Test
-  void race4ShardLeaderLearnsOfADeferralFromItsFollowers() {
+  void raceShardLeaderLearnsOfADeferralFromItsFollowers() {
     passWithoutShardLeader();
 
     assertThat(commitTransaction(slowProducer, slowTransaction)).isEqualTo(4);
   }
 
   @Test
-  void race4PositionIsRightAfterTheFollowersLoseTheirMarks() {
+  void racePositionIsRightAfterTheFollowersLoseTheirMarks() {
     SimulatedNode leader = scenario.cluster.findLeader(getShardGroupId());
     // The marks are in the suffix that each connection loses when its sender fails.
     dropFilter =
@@ -172,7 +172,7 @@ class SlowTransactionTest {
   }
 
   @Test
-  void race4CommitDoesNotWaitForAnUnavailablePartition() {
+  void raceCommitDoesNotWaitForAnUnavailablePartition() {
     passSlowTransaction();
     dropFilter = (target, message) -> isForPartition(message);
 
@@ -182,7 +182,7 @@ class SlowTransactionTest {
 
   @Test
   @SuppressWarnings("removal")
-  void race6OutputOfTheNextOwnerFollowsRecordsThatHadNoOffsetsAtTheRebalance() {
+  void raceOutputOfTheNextOwnerFollowsRecordsThatHadNoOffsetsAtTheRebalance() {
     passSlowTransaction();
     slowProducer
         .getClient()

@@ -83,7 +83,7 @@ class IdempotencyKeyTest extends CoordinatorFixture {
   }
 
   @Test
-  void race2DelayedCommitWinsIfTheRetryOnlyAbortedItsAttempt() {
+  void raceDelayedCommitWinsIfTheRetryOnlyAbortedItsAttempt() {
     ClientHost first = startDelayedCommit();
 
     resolveTransaction(createId(openProducer("checkout-2"), KEY_SHARD, 0));
@@ -94,7 +94,7 @@ class IdempotencyKeyTest extends CoordinatorFixture {
   }
 
   @Test
-  void race2DelayedCommitLosesIfTheRetryClosedTheKey() {
+  void raceDelayedCommitLosesIfTheRetryClosedTheKey() {
     ClientHost first = startDelayedCommit();
 
     assertThat(resolveKey(0).state()).isEqualTo(KeyState.CLOSED);

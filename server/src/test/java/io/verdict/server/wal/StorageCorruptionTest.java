@@ -92,7 +92,7 @@ final class StorageCorruptionTest {
   }
 
   @Test
-  void race10IgnoresValidOldFramesAfterTheTailOfRecycledFile() throws IOException {
+  void raceIgnoresValidOldFramesAfterTheTailOfRecycledFile() throws IOException {
     node.restart(StorageConfig.TINY);
     node.commitEntries(3000);
     List<Long> generations = WalFile.listGenerations(node.disk);

@@ -53,7 +53,7 @@ class TransactionDecisionTest extends CoordinatorFixture {
   }
 
   @Test
-  void race1DelayedCommitLosesToResolution() {
+  void raceDelayedCommitLosesToResolution() {
     TransactionId id = createId(0, 0);
     ClientHost owner = cluster.startClient();
     delayCommits(owner, Duration.ofMillis(700));
@@ -71,7 +71,7 @@ class TransactionDecisionTest extends CoordinatorFixture {
   }
 
   @Test
-  void race9DeposedLeaderReportsNoAbsence() {
+  void raceDeposedLeaderReportsNoAbsence() {
     TransactionId id = createId(KEY_SHARD, 0);
     ControllerHost deposed = cluster.waitForLeader(KEY_SHARD);
     ClientHost observer = cluster.startClient();

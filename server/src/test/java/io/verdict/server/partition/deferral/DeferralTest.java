@@ -102,7 +102,7 @@ class DeferralTest {
   }
 
   @Test
-  void race1BlockerWhosePushIsLostKeepsItsOffsets() {
+  void raceBlockerWhosePushIsLostKeepsItsOffsets() {
     shard.decideOutcome(slowProducer.writeValues("first").transactionId(), true);
     controllers.setAnswer(100, 1, VOTERS, Finding.NO_COMMIT);
     otherProducer.commitValues("second");
@@ -112,7 +112,7 @@ class DeferralTest {
   }
 
   @Test
-  void race1ReadThatWasSentBeforeAWriteArrivedIsNoEvidenceForIt() {
+  void raceReadThatWasSentBeforeAWriteArrivedIsNoEvidenceForIt() {
     Write slow = deferTransaction();
     controllers.responseDelayNanos = 50_000_000;
     appendPlainBatch("before");
@@ -125,7 +125,7 @@ class DeferralTest {
   }
 
   @Test
-  void race1AnswersUnderDifferentMembershipsAreNoMajority() {
+  void raceAnswersUnderDifferentMembershipsAreNoMajority() {
     controllers.respondingNodeIds.remove(102);
     controllers.setAnswer(100, 1, List.of(VOTERS.get(0), VOTERS.get(2)), Finding.NO_COMMIT);
     slowProducer.writeValues("slow");
@@ -152,7 +152,7 @@ class DeferralTest {
   }
 
   @Test
-  void race2LaterTransactionOfTheSameProducerWaitsWithoutBlockingOthers() {
+  void raceLaterTransactionOfTheSameProducerWaitsWithoutBlockingOthers() {
     Write slow = deferTransaction();
     Write later = slowProducer.createWrite("later");
     List<Message> responses = slowProducer.getConnection().responses;
@@ -171,7 +171,7 @@ class DeferralTest {
   }
 
   @Test
-  void race2TransactionStaysBeforeACommittedOneOfItsProducer() {
+  void raceTransactionStaysBeforeACommittedOneOfItsProducer() {
     Write slow = slowProducer.writeValues("slow");
     slowProducer.commitValues("later");
     otherProducer.commitValues("other");
@@ -184,7 +184,7 @@ class DeferralTest {
   }
 
   @Test
-  void race2InterleavedTransactionsOfOneProducerDoNotDeadlock() {
+  void raceInterleavedTransactionsOfOneProducerDoNotDeadlock() {
     Write slow = deferTransaction();
     Write later = slowProducer.createWrite("later");
     slowProducer.sendMessage(later);
@@ -198,7 +198,7 @@ class DeferralTest {
   }
 
   @Test
-  void race3ReadersPassOnlyAfterTheDeferralIsOnAMajority() {
+  void raceReadersPassOnlyAfterTheDeferralIsOnAMajority() {
     Write slow = slowProducer.writeValues("slow");
     otherProducer.commitValues("fast");
     fixture.simulator.getNetwork().isolateHost("node0");
@@ -215,7 +215,7 @@ class DeferralTest {
   }
 
   @Test
-  void race3CopyThatIsLostWithItsLeaderIsAppendedOnceMore() {
+  void raceCopyThatIsLostWithItsLeaderIsAppendedOnceMore() {
     Write slow = deferTransaction();
     fixture.simulator.getNetwork().isolateHost("node0");
     shard.pushOutcome(slow.transactionId(), true);
@@ -229,7 +229,7 @@ class DeferralTest {
   }
 
   @Test
-  void race3NewLeaderCompletesAPartialMove() {
+  void raceNewLeaderCompletesAPartialMove() {
     Write slow = deferTransaction();
     List<String> expected = new ArrayList<>(List.of("fast", "slow"));
     for (int sequence = 1; sequence <= 6; sequence++) {
@@ -252,7 +252,7 @@ class DeferralTest {
   }
 
   @Test
-  void race3SuccessorKeepsTheOffsetsThatADeposedLeaderMayServe() {
+  void raceSuccessorKeepsTheOffsetsThatADeposedLeaderMayServe() {
     Write slow = slowProducer.writeValues("slow");
     fixture.simulator.getNetwork().isolateHost("node0");
     fixture.changeLeader(1);
@@ -265,7 +265,7 @@ class DeferralTest {
   }
 
   @Test
-  void race3DeposedLeaderDoesNotServeALongTransactionThatItsSuccessorDefers() {
+  void raceDeposedLeaderDoesNotServeALongTransactionThatItsSuccessorDefers() {
     Write slow = slowProducer.writeValues("slow");
     slowProducer.pingForMillis(1_000);
     BrokerProcess deposedNode = fixture.getLeaderNode();
@@ -297,7 +297,7 @@ class DeferralTest {
   }
 
   @Test
-  void race4FinalOffsetIsFoundAfterTheMarkerAndARestart() {
+  void raceFinalOffsetIsFoundAfterTheMarkerAndARestart() {
     Write slow = deferTransaction();
     shard.pushOutcome(slow.transactionId(), true);
     fixture.runForMillis(1_000);
@@ -310,7 +310,7 @@ class DeferralTest {
   }
 
   @Test
-  void race5DeferredRecordsSurviveRetentionSnapshotsAndARebuild() {
+  void raceDeferredRecordsSurviveRetentionSnapshotsAndARebuild() {
     Write slow = deferTransaction();
     for (int index = 0; index < 100; index++) {
       otherProducer.commitValues("x".repeat(2_000));
@@ -329,7 +329,7 @@ class DeferralTest {
   }
 
   @Test
-  void race5OffsetQueriesCoverACommitWhosePushIsLost() {
+  void raceOffsetQueriesCoverACommitWhosePushIsLost() {
     byte[] batch =
         BrokerFixture.toBytes(
             MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(50, new byte[1])));

@@ -54,7 +54,7 @@ class OpenTransactionTest {
   }
 
   @Test
-  void race8FirstWriteAfterAbortMarkerIsAborted() {
+  void raceFirstWriteAfterAbortMarkerIsAborted() {
     TransactionId id = producer.writeValues("early").transactionId();
     shard.pushOutcome(id, false);
     fixture.runUntil(() -> fixture.getLeader().getState().getUnmarkedTransactionCount() == 0);
@@ -66,7 +66,7 @@ class OpenTransactionTest {
   }
 
   @Test
-  void race8AbortBeforeFirstWriteNeedsNoInquiry() {
+  void raceAbortBeforeFirstWriteNeedsNoInquiry() {
     producer.commitValues("first");
     Write write = producer.createWrite("late");
     shard.pushOutcome(write.transactionId(), false);
@@ -77,7 +77,7 @@ class OpenTransactionTest {
   }
 
   @Test
-  void race8RepeatedOutcomeHasNoEffect() {
+  void raceRepeatedOutcomeHasNoEffect() {
     TransactionId id = producer.commitValues("a").transactionId();
     shard.pushOutcome(id, true);
     producer.writeValues("b");

@@ -88,7 +88,7 @@ class WritePathTest {
   }
 
   @Test
-  void race6RetransmissionAfterSequenceStateIsDroppedIsRejected() {
+  void raceRetransmissionAfterSequenceStateIsDroppedIsRejected() {
     // Node 1 caches the answer that the epoch is current. Its own recheck never happens, because
     // it does not lead while the epoch is fenced and dropped.
     fixture.changeLeader(1);
@@ -104,7 +104,7 @@ class WritePathTest {
   }
 
   @Test
-  void race6RetransmissionAfterNextEpochHasWrittenIsRejected() {
+  void raceRetransmissionAfterNextEpochHasWrittenIsRejected() {
     Write write = producer.commitValues("old");
     new ScriptedProducer(fixture, 7, 2).commitValues("new");
     assertThat(producer.sendAndWait(write).error()).isEqualTo(ErrorCode.PRODUCER_FENCED);
@@ -119,7 +119,7 @@ class WritePathTest {
   }
 
   @Test
-  void race7AbandonedWriteIsNeverAcknowledgedAsDuplicate() {
+  void raceAbandonedWriteIsNeverAcknowledgedAsDuplicate() {
     producer.commitValues("0");
     Write abandoned = producer.createWrite("1");
     producer.commitValues("2");
@@ -130,7 +130,7 @@ class WritePathTest {
   }
 
   @Test
-  void race8WriteAfterTopicWasRecreatedIsRefused() {
+  void raceWriteAfterTopicWasRecreatedIsRefused() {
     Write write = producer.createWrite("late");
     int[] groupIds = {GROUP_ID + 1};
     int[] nodeIds = {0};

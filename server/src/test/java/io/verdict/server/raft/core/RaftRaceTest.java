@@ -50,7 +50,7 @@ class RaftRaceTest {
   }
 
   @Test
-  void race3RestartedLeaderDoesNotReuseItsTermAfterLosingASentEntry() {
+  void raceRestartedLeaderDoesNotReuseItsTermAfterLosingASentEntry() {
     cluster.foundGroup(PARTITION, A, B, C);
     Replica leader = cluster.appointLeader(PARTITION, A, 1);
     cluster.runForMillis(100);
@@ -83,7 +83,7 @@ class RaftRaceTest {
   }
 
   @Test
-  void race4StaleAppointeeMustFenceAMajorityOfTheAdoptedMembership() {
+  void raceStaleAppointeeMustFenceAMajorityOfTheAdoptedMembership() {
     replaceCByDWithoutB();
     connectOnly(B, C);
 
