@@ -85,6 +85,7 @@ final class LocalProcesses implements AutoCloseable {
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("-Dio.netty.leakDetection.level=disabled");
     command.add("-XX:+ExitOnOutOfMemoryError");
+    command.addAll(CompilerOptions.listOptions());
     command.addAll(javaOptions);
     command.addAll(
         List.of("-cp", System.getProperty("java.class.path"), LoadProcess.class.getName()));

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Maps;
 import com.sun.management.OperatingSystemMXBean;
+import io.verdict.bench.CompilerOptions;
 import io.verdict.client.ClusterStatus;
 import io.verdict.client.ToolRequests;
 import io.verdict.client.VerdictAdmin;
@@ -41,20 +42,6 @@ record LocalCluster(List<LocalNode> nodes) {
   /** Below that metaspace size, loading a node's classes causes two full collections. */
   private static final List<String> SHARED_PROCESSOR_OPTIONS =
       List.of("-XX:+UseSerialGC", "-XX:MetaspaceSize=128m");
-
-  /**
-   * As in bin/verdict: less compilation at the start, and none repeated when a fault takes new
-   * branches. See journal/experiments/jit-compilation.md.
-   */
-  private static final List<String> COMPILER_OPTIONS =
-      List.of(
-          "-XX:PerMethodTrapLimit=0",
-          "-XX:PerBytecodeTrapLimit=0",
-          "-XX:-UseTypeSpeculation",
-          "-XX:FreqInlineSize=150",
-          "-XX:InlineSmallCode=1000",
-          "-XX:LoopOptsCount=5",
-          "-XX:LoopUnrollLimit=0");
 
   /**
    * The shape of a new cluster. Node ids count from 1, controllers first, and node {@code id}
@@ -281,7 +268,7 @@ record LocalCluster(List<LocalNode> nodes) {
                 "-XX:+ExitOnOutOfMemoryError",
                 "-Dio.netty.leakDetection.level=disabled",
                 "-Dverdict.log.level=INFO"));
-    options.addAll(COMPILER_OPTIONS);
+    options.addAll(CompilerOptions.listOptions());
     options.addAll(processorCount > 1 ? DEDICATED_PROCESSOR_OPTIONS : SHARED_PROCESSOR_OPTIONS);
     return options;
   }
