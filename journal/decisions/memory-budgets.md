@@ -98,10 +98,28 @@ The idle node has 24 MB live, and its cache takes 13 MB more.
 
 Smaller fixed fractions were rejected: for a sum below the heap, each would have to shrink to a third.
 
+## Followers with both roles, and joining members
+
+A leader's total protects a follower only if both hold the same state. A broker without the controller role admitted all of its limits, and a controller without the
+broker role did so too. On a follower with both roles, those and its fixed parts added up to 126% of the heap (`MixedRoleMemoryTest`). The same holds among more than three nodes with
+both roles, because each has other partitions.
+
+| Option | Result |
+|---|---|
+| Refuse a cluster with mixed roles | Release 0.3.0 allows it, and three such nodes could never get a fourth broker. |
+| A leader counts the limits of the role that it lacks | A controller's limits take 46% of the heap, which leaves a broker 4% for its state. |
+| Followers report their use | As above: one that is down reports nothing. |
+| Fixed limits whose sum fits (chosen) | In such a cluster, every node reduces the four limits on replicated state to 3/8. Their sum and the fixed parts are then 61% of the heap. No message changes. |
+
+Up to three nodes that all have both roles keep the full limits, since each normally holds every partition. State that exceeds a reduced limit stays, and only its growth is refused.
+
+The joining members of classic groups had a limit per coordinator that was outside the total. They are now the budget `JOINING_MEMBERS`
+(`GroupLimitsTest.refusesLargeJoinsRetriablyWhileOtherBudgetsFillTheNode`). The topics and partitions of assignments count as `CONSUMER_OFFSETS`.
+
 ## Still outside a budget
 
-- A follower cannot refuse state. On a broker its three limits add up to 71% of the heap, and its requests then get only their guarantees. With both roles it is safe only if its leaders have both roles too.
-- The joining members of classic groups have a limit of their own, half of the offsets' share, which is not in the total. Nor are the elements of assignments.
+- A follower cannot refuse state. On a broker its three limits add up to 71% of the heap, and its requests then get only their guarantees.
+- Among three nodes with both roles, topics with fewer than three replicas give the nodes different state. A node's own sequences then add to what the others admit, up to 5/8 of the heap, beside its key filters.
 - The buffers of native connections are direct memory, which has its own limit.
 - The key store's write buffer takes 11 MB per shard, and 22 MB on a stalled disk, whatever the heap. Pending opens (20,000 per shard) and descriptions (1,000) keep their counts.
 - A fetch session's partition list, a Kafka connection's batch pipelines, and a relay's return paths are bounded per connection, and not per node.

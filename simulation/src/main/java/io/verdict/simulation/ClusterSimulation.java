@@ -62,6 +62,7 @@ public final class ClusterSimulation {
       EnumSet.of(
           MemoryUse.SEQUENCES,
           MemoryUse.CONSUMER_OFFSETS,
+          MemoryUse.JOINING_MEMBERS,
           MemoryUse.OPEN_PRODUCERS,
           MemoryUse.OPEN_TRANSACTIONS,
           MemoryUse.PRODUCER_CHECKS,

@@ -1,6 +1,7 @@
 package io.verdict.server.node;
 
 import io.verdict.protocol.cluster.ClusterClient;
+import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.NodeMessage.Founding;
 import io.verdict.protocol.message.TunnelMessage;
@@ -265,6 +266,16 @@ public final class Node {
     dispatcher.addCloseListener((connection, reason) -> acceptor.handleClose(connection));
   }
 
+  private void trackRoles(ClusterView cluster) {
+    cluster.addListener(
+        new ClusterView.Listener() {
+          @Override
+          public void onMetadataChange(int[] changedGroupIds) {
+            memory.updateReplicatedLimits(config.controllers(), cluster.getMetadata());
+          }
+        });
+  }
+
   private LossPolicy createLossPolicy() {
     RestoreMarker marker = directory.getRestoreMarker();
     return new LossPolicy(
@@ -285,6 +296,9 @@ public final class Node {
     ClusterClient cluster =
         ClusterClient.startNodeView(fence.wrapLoop(loop), description, dispatcher, config.timing());
     cluster.excludeBrokers(this::isBrokerExcluded);
+    if (loopIndex == 0) {
+      trackRoles(cluster);
+    }
     Authorizer authorizer =
         new Authorizer(accessPolicy, cluster.getMetadata(), cluster::isMetadataCaughtUp);
     if (accessPolicy.enforced()) {

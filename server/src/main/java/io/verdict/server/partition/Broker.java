@@ -318,7 +318,7 @@ public final class Broker {
       return;
     }
     int[] groupIds = wasCurrent ? changedGroupIds : listGroupIds(metadata);
-    areSharesOutdated |= groupIds.length > 0;
+    areSharesOutdated = true;
     for (int groupId : groupIds) {
       if (loopContext.ownsGroup(groupId) && !archivingGroupIds.contains(groupId)) {
         reconcilePartition(metadata, groupId);

@@ -12,6 +12,8 @@ public enum MemoryUse {
   CONSUMER_OFFSETS(3, Pool.STATE),
   /** The open epochs of all shards, with their recent outcomes. */
   OPEN_PRODUCERS(3, Pool.STATE),
+  /** The members of classic groups, for a session timeout after each join. */
+  JOINING_MEMBERS(6, Pool.SEPARATE),
   /** The shards' answers about producer epochs. */
   PRODUCER_CHECKS(16, Pool.SHARED),
   /** The return paths to the producers of other gateways. */

@@ -2,7 +2,10 @@ package io.verdict.server.runtime;
 
 import static java.util.Objects.requireNonNull;
 
+import io.verdict.protocol.metadata.ClusterDescription.Controller;
+import io.verdict.protocol.metadata.ClusterMetadata;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -11,15 +14,28 @@ import java.util.Map;
  * connections cannot displace it. See journal/decisions/memory-budgets.md.
  */
 public final class NodeMemory {
-  private final long heapBytes;
-  private final long creditPoolBytes;
+  /** What a leader admits for its followers, which cannot refuse it. */
+  private static final List<MemoryUse> REPLICATED_USES =
+      List.of(
+          MemoryUse.OPEN_TRANSACTIONS,
+          MemoryUse.SEQUENCES,
+          MemoryUse.CONSUMER_OFFSETS,
+          MemoryUse.OPEN_PRODUCERS);
+
+  /** With this part of their limits, those uses and a controller's fixed bytes fit the total. */
+  private static final double MIXED_ROLE_FRACTION = 3.0 / 8;
+
+  /** Up to this many nodes, each has a replica of every partition by default. */
+  private static final int MAX_EQUAL_NODE_COUNT = 3;
+
+  private final MemoryConfig config;
   private final MemoryBudget total;
   private final MemoryBudget statePool;
   private final Map<MemoryUse, MemoryBudget> budgets = new EnumMap<>(MemoryUse.class);
 
   public NodeMemory(MemoryConfig config) {
-    heapBytes = config.heapBytes();
-    creditPoolBytes = config.creditPoolBytes();
+    this.config = config;
+    long heapBytes = config.heapBytes();
     long headroomBytes = heapBytes / 16;
     total = new MemoryBudget(heapBytes / 8 * 5, null);
     statePool = new MemoryBudget(heapBytes / 2, total);
@@ -46,12 +62,27 @@ public final class NodeMemory {
     total.reserveBytes(bufferBytes);
   }
 
+  /**
+   * Reduces the limits on replicated state while a node with both roles can follow a leader that
+   * holds other state, and whose own total therefore does not protect that node.
+   */
+  public void updateReplicatedLimits(List<Controller> controllers, ClusterMetadata metadata) {
+    long sharedNodeCount =
+        controllers.stream().filter(node -> metadata.getBroker(node.nodeId()) != null).count();
+    long nodeCount = controllers.size() + metadata.getBrokers().size() - sharedNodeCount;
+    boolean areNodesEqual = sharedNodeCount == nodeCount && nodeCount <= MAX_EQUAL_NODE_COUNT;
+    double fraction = sharedNodeCount == 0 || areNodesEqual ? 1 : MIXED_ROLE_FRACTION;
+    for (MemoryUse use : REPLICATED_USES) {
+      getBudget(use).setLimitBytes((long) (fraction * config.getLimitBytes(use)));
+    }
+  }
+
   public long getHeapBytes() {
-    return heapBytes;
+    return config.heapBytes();
   }
 
   public long getCreditPoolBytes() {
-    return creditPoolBytes;
+    return config.creditPoolBytes();
   }
 
   public MemoryBudget getBudget(MemoryUse use) {

@@ -17,6 +17,7 @@ import io.verdict.server.coordinator.format.ProducerEpoch;
 import io.verdict.server.coordinator.format.StateRecord;
 import io.verdict.server.coordinator.state.LeaderLog;
 import io.verdict.server.coordinator.state.ShardState;
+import io.verdict.server.coordinator.store.ShardMemory;
 import io.verdict.server.coordinator.store.ShardStore;
 import io.verdict.server.runtime.MemoryBudget;
 import java.util.ArrayList;
@@ -71,8 +72,7 @@ public final class EpochEvictor {
   private @Nullable IdleQuery query;
   private final Map<Long, TransactionId> inquiredTransactions = new HashMap<>();
   private final Map<Long, Long> refreshMillisByProducerId = new HashMap<>();
-  private final int maxOpenProducers;
-  private final long maxOutcomeBytes;
+  private final ShardMemory memory;
   private final MemoryBudget nodeBudget;
   private final long termStartNanos;
   private long lastBelowLimitNanos;
@@ -98,8 +98,7 @@ public final class EpochEvictor {
     this.log = log;
     this.cluster = cluster;
     this.loop = loop;
-    this.maxOpenProducers = store.memory.maxOpenProducers();
-    this.maxOutcomeBytes = store.memory.maxOutcomeBytes();
+    this.memory = store.memory;
     this.nodeBudget = store.memory.openProducers();
     this.termStartNanos = loop.getActiveNanos();
     this.lastBelowLimitNanos = termStartNanos;
@@ -117,7 +116,7 @@ public final class EpochEvictor {
       closeLargestEpochs();
       startIdleQuery();
     }
-    if (state.getOpenEpochs().size() < maxOpenProducers) {
+    if (state.getOpenEpochs().size() < memory.getMaxOpenProducers()) {
       lastBelowLimitNanos = loop.getActiveNanos();
     }
   }
@@ -126,7 +125,7 @@ public final class EpochEvictor {
    * Returns NONE if another epoch fits, and a retriable error while evictions may still make room.
    */
   ErrorCode getCapacityError() {
-    if (state.getOpenEpochs().size() < maxOpenProducers) {
+    if (state.getOpenEpochs().size() < memory.getMaxOpenProducers()) {
       return nodeBudget.isParentExhausted() ? ErrorCode.OVERLOADED : ErrorCode.NONE;
     }
     return loop.getActiveNanos() - lastBelowLimitNanos < 2 * DISCOVERY_NANOS
@@ -235,7 +234,8 @@ public final class EpochEvictor {
       heapBytes += epoch.estimateOutcomeHeapBytes();
     }
     long limitBytes =
-        maxOutcomeBytes / (nodeBudget.isParentExhausted() ? EXHAUSTED_OUTCOME_DIVISOR : 1);
+        memory.getMaxOutcomeBytes()
+            / (nodeBudget.isParentExhausted() ? EXHAUSTED_OUTCOME_DIVISOR : 1);
     if (heapBytes <= limitBytes) {
       return;
     }
@@ -298,7 +298,7 @@ public final class EpochEvictor {
     double occupancy =
         nodeBudget.isParentExhausted()
             ? 1
-            : Math.min(1, (double) state.getOpenEpochs().size() / maxOpenProducers);
+            : Math.min(1, (double) state.getOpenEpochs().size() / memory.getMaxOpenProducers());
     double pressure =
         loop.getActiveNanos() - termStartNanos < DISCOVERY_NANOS
             ? 0

@@ -10,8 +10,7 @@ import io.verdict.server.runtime.NodeMemory;
  * on replicated state protect the followers too, if their heaps are equal.
  *
  * @param openProducers counts the open epochs and their outcomes against the node's total
- * @param maxOpenProducers the open epochs, each of which every shard holds
- * @param maxOutcomeBytes the outcomes that are not yet in the store
+ * @param configuredMaxOpenProducers the limit on open epochs whatever the heap
  * @param maxRegistrationBytes the undecided transactions of Kafka producers
  * @param maxPendingWrites the writes that wait for the store's worker
  * @param maxFilterBytes the filter in front of the stored keys
@@ -19,8 +18,8 @@ import io.verdict.server.runtime.NodeMemory;
 public record ShardMemory(
     RequestBudgets requests,
     MemoryBudget openProducers,
-    int maxOpenProducers,
-    long maxOutcomeBytes,
+    int shardCount,
+    int configuredMaxOpenProducers,
     long maxRegistrationBytes,
     long maxPendingWrites,
     long maxFilterBytes) {
@@ -46,10 +45,20 @@ public record ShardMemory(
             MemoryBudget.createFairShare(queryBytes, memory.getBudget(MemoryUse.QUERIES)),
             MemoryBudget.createFairShare(queryBytes, memory.getBudget(MemoryUse.INQUIRERS))),
         memory.getBudget(MemoryUse.OPEN_PRODUCERS),
-        (int) Math.min(config.maxOpenProducers(), heapBytes / 6 / EPOCH_BYTES),
-        heapBytes / 6,
+        shardCount,
+        config.maxOpenProducers(),
         registrationBytes,
         writeBytes / STORE_WRITE_BYTES,
         filterBytes);
+  }
+
+  /** Returns the limit on open epochs, each of which every shard holds. */
+  public int getMaxOpenProducers() {
+    return (int) Math.min(configuredMaxOpenProducers, getMaxOutcomeBytes() / EPOCH_BYTES);
+  }
+
+  /** Returns the limit on the outcomes that are not yet in the store. The epochs get as much. */
+  public long getMaxOutcomeBytes() {
+    return openProducers.getLimitBytes() / 2 / shardCount;
   }
 }

@@ -25,6 +25,7 @@ import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.write.KeyedLog;
 import io.verdict.server.partition.write.WriteHandler;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MemoryBudget;
 import io.verdict.server.runtime.MemoryUse;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -125,23 +126,18 @@ public final class PartitionCoordinator {
     this.context = context;
     this.partition = partition;
     this.leaderEpoch = partition.getLeaderEpoch();
+    MemoryBudget nodeBudget = context.getBudget(MemoryUse.CONSUMER_OFFSETS);
     HeapShare heap =
-        new HeapShare(
-            context.cluster()::getMetadata,
-            partition.getGroupId(),
-            Runtime.getRuntime().maxMemory());
-    this.log =
-        new OffsetsLog(
-            keyedLog,
-            heap::getLimitBytes,
-            context.getBudget(MemoryUse.CONSUMER_OFFSETS),
-            this::close);
+        new HeapShare(context.cluster()::getMetadata, partition.getGroupId(), nodeBudget);
+    this.log = new OffsetsLog(keyedLog, heap::getLimitBytes, nodeBudget, this::close);
     this.clock = new OffsetsClock(context.loop());
     this.sessions = new SessionTracker(context.loop());
     this.ownership = new PartitionOwnership(context.loop());
     this.joinEpochs = new JoinEpochs(ownership);
     this.producerConnections = new ProducerConnections(context.loop());
-    this.joinBudget = new JoinBudget(context.loop(), heap::getLimitBytes);
+    this.joinBudget =
+        new JoinBudget(
+            context.loop(), heap::getLimitBytes, context.getBudget(MemoryUse.JOINING_MEMBERS));
     this.conflicts =
         new GroupConflicts(context.loop(), partition.getLogEndOffset() > 0, heap.getLimitBytes());
     this.retention = factory.createRetention(context.cluster(), clock);
@@ -234,6 +230,7 @@ public final class PartitionCoordinator {
     }
     isClosed = true;
     maintenanceTimer.cancel();
+    joinBudget.close();
     resolver.close();
     timers.close();
     transactions.close();

@@ -9,6 +9,7 @@ import io.verdict.client.ToolRequests;
 import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.server.kafka.group.GroupFixture.Member;
 import io.verdict.server.recovery.StoppedDisks;
+import io.verdict.server.runtime.MemoryUse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -321,6 +322,12 @@ class GroupCoordinatorTest {
     join.protocols()
         .add(new JoinGroupRequestProtocol().setName("range").setMetadata(new byte[3 << 20]));
     int coordinator = fixture.findCoordinator();
+    // The limit of 32 MiB applies once the partition's share of this budget is twice as large.
+    fixture
+        .getResources(coordinator)
+        .memory
+        .getBudget(MemoryUse.CONSUMER_OFFSETS)
+        .setLimitBytes(2L << 30);
     Supplier<Errors> sendJoin =
         () ->
             Errors.forCode(

@@ -15,6 +15,7 @@ import io.verdict.server.kafka.group.offsets.OffsetsBudget;
 import io.verdict.server.partition.log.KeyedRecords;
 import io.verdict.server.partition.write.KeyedLog;
 import io.verdict.server.runtime.MemoryBudget;
+import io.verdict.server.runtime.MemoryConfig;
 import io.verdict.server.runtime.MemoryUse;
 import io.verdict.server.runtime.NodeMemory;
 import java.time.Duration;
@@ -41,6 +42,7 @@ import org.apache.kafka.common.message.DescribeProducersRequestData.TopicRequest
 import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -169,10 +171,49 @@ class GroupLimitsTest {
         Utils.toArray(ConsumerProtocol.serializeSubscription(new Subscription(topics)));
     JoinGroupRequestData join = new JoinGroupRequestData();
     join.protocols().add(new JoinGroupRequestProtocol().setMetadata(subscription));
-    JoinBudget budget = new JoinBudget(fixture.clientLoop, () -> 1 << 20);
+    JoinBudget budget =
+        new JoinBudget(fixture.clientLoop, () -> 1 << 20, new MemoryBudget(1 << 20, null));
 
     assertThat(budget.reserveMemory(join, subscription.length, Set.of())).isFalse();
     assertThat(budget.reserveMemory(join, subscription.length, Set.copyOf(topics))).isTrue();
+  }
+
+  @Test
+  void refusesLargeJoinsRetriablyWhileOtherBudgetsFillTheNode() {
+    fixture.commitOffset(1);
+    int nodeId = fixture.findCoordinator();
+    NodeMemory memory = fixture.getResources(nodeId).memory;
+    MemoryBudget connections = memory.getBudget(MemoryUse.CONNECTIONS);
+    connections.reserveBytes(memory.getHeapBytes());
+    int joinCount = 30;
+
+    List<Errors> errors = new ArrayList<>();
+    for (int index = 0; index < joinCount; index++) {
+      errors.add(sendLargeJoin(nodeId));
+    }
+
+    assertThat(errors)
+        .startsWith(Errors.MEMBER_ID_REQUIRED)
+        .endsWith(Errors.COORDINATOR_NOT_AVAILABLE);
+    connections.releaseBytes(memory.getHeapBytes());
+    assertThat(sendLargeJoin(nodeId)).isEqualTo(Errors.MEMBER_ID_REQUIRED);
+    MemoryBudget joins = memory.getBudget(MemoryUse.JOINING_MEMBERS);
+    assertThat(joins.getUsedBytes()).isPositive();
+    fixture.simulator.runFor(Duration.ofSeconds(62));
+    assertThat(joins.getUsedBytes()).isZero();
+  }
+
+  private Errors sendLargeJoin(int nodeId) {
+    JoinGroupRequestData join =
+        new JoinGroupRequestData()
+            .setGroupId(GROUP)
+            .setProtocolType("test")
+            .setSessionTimeoutMs(60_000)
+            .setRebalanceTimeoutMs(60_000);
+    join.protocols()
+        .add(new JoinGroupRequestProtocol().setName("range").setMetadata(new byte[500_000]));
+    JoinGroupResponseData response = fixture.exchangeRequest(nodeId, join, 5);
+    return Errors.forCode(response.errorCode());
   }
 
   @Test
@@ -341,10 +382,12 @@ class GroupLimitsTest {
   private OffsetsBudget createBudget(long maxHeapBytes) {
     ClusterMetadata metadata =
         fixture.getResources(fixture.findCoordinator()).getLoop(0).getMetadata();
+    MemoryBudget nodeBudget =
+        new NodeMemory(new MemoryConfig(maxHeapBytes, Map.of()))
+            .getBudget(MemoryUse.CONSUMER_OFFSETS);
     HeapShare share =
-        new HeapShare(() -> metadata, OffsetsTopic.findPartition(metadata, GROUP), maxHeapBytes);
-    return new OffsetsBudget(
-        getKeyedLog(), share::getLimitBytes, new MemoryBudget(maxHeapBytes, null));
+        new HeapShare(() -> metadata, OffsetsTopic.findPartition(metadata, GROUP), nodeBudget);
+    return new OffsetsBudget(getKeyedLog(), share::getLimitBytes, nodeBudget);
   }
 
   private static List<OffsetsBudget.EncodedRecord> encodeOffsets(int count) {

@@ -2,6 +2,7 @@ package io.verdict.server.kafka.group.membership;
 
 import io.verdict.protocol.net.Clock;
 import io.verdict.server.kafka.group.offsets.OffsetsBudget;
+import io.verdict.server.runtime.MemoryBudget;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -20,14 +21,15 @@ public final class JoinBudget {
   private final Clock clock;
   private final LongSupplier heapLimit;
   private final Map<Object, Reservation> reservations = new HashMap<>();
-  private long reservedBytes;
+  private final MemoryBudget budget;
 
   private record MemberKey(String consumerGroupId, String memberId) {}
 
   private record Reservation(long sizeBytes, long expiryNanos) {}
 
   /** Joins may take half of {@code heapLimit}, the limit on the partition's stored state. */
-  public JoinBudget(Clock clock, LongSupplier heapLimit) {
+  public JoinBudget(Clock clock, LongSupplier heapLimit, MemoryBudget nodeBudget) {
+    this.budget = new MemoryBudget(MAX_BYTES, nodeBudget);
     this.heapLimit = heapLimit;
     this.clock = clock;
   }
@@ -43,19 +45,26 @@ public final class JoinBudget {
             + requestBytes
             + OffsetsBudget.TOPIC_NAME_HEAP_BYTES * countUnknownTopics(join, topicNames);
     long addedBytes = sizeBytes - (previous == null ? 0 : previous.sizeBytes());
-    if (reservedBytes + addedBytes > Math.min(MAX_BYTES, heapLimit.getAsLong() / 2)) {
+    budget.setLimitBytes(Math.min(MAX_BYTES, heapLimit.getAsLong() / 2));
+    if (addedBytes > Math.max(0, budget.getAvailableBytes())) {
       return false;
     }
     long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(join.sessionTimeoutMs());
     reservations.put(key, new Reservation(sizeBytes, clock.getMonotonicNanos() + timeoutNanos));
-    reservedBytes += addedBytes;
+    budget.reserveBytes(addedBytes);
     return true;
   }
 
   public void releaseExpiredReservations() {
     long nowNanos = clock.getMonotonicNanos();
     reservations.values().removeIf(reservation -> reservation.expiryNanos() <= nowNanos);
-    reservedBytes = reservations.values().stream().mapToLong(Reservation::sizeBytes).sum();
+    long remainingBytes = reservations.values().stream().mapToLong(Reservation::sizeBytes).sum();
+    budget.releaseBytes(budget.getUsedBytes() - remainingBytes);
+  }
+
+  /** Returns all reservations to the node. */
+  public void close() {
+    budget.close();
   }
 
   /** The names of existing topics are few, and shared by a group's members. */

@@ -7,34 +7,35 @@ import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.server.runtime.MemoryBudget;
 import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * Divides a third of a broker's heap among its replicas of the offsets topic. A leader admits
+ * Divides a broker's budget for offsets among its replicas of the offsets topic. A leader admits
  * writes for its followers too, so it uses the smallest share on any of them, and assumes equal
  * heaps.
  */
 public final class HeapShare {
   private final Supplier<ClusterMetadata> metadataSource;
   private final int groupId;
-  private final long maxHeapBytes;
+  private final MemoryBudget nodeBudget;
   private long cachedVersion = -1;
-  private long limitBytes;
+  private int replicaCount = 1;
 
-  public HeapShare(Supplier<ClusterMetadata> metadataSource, int groupId, long maxHeapBytes) {
+  public HeapShare(Supplier<ClusterMetadata> metadataSource, int groupId, MemoryBudget nodeBudget) {
     this.metadataSource = metadataSource;
     this.groupId = groupId;
-    this.maxHeapBytes = maxHeapBytes;
+    this.nodeBudget = nodeBudget;
   }
 
   public long getLimitBytes() {
     ClusterMetadata metadata = metadataSource.get();
     if (cachedVersion != metadata.getVersion()) {
       cachedVersion = metadata.getVersion();
-      limitBytes = maxHeapBytes / 3 / countMaxReplicas(metadata);
+      replicaCount = countMaxReplicas(metadata);
     }
-    return limitBytes;
+    return nodeBudget.getLimitBytes() / replicaCount;
   }
 
   private int countMaxReplicas(ClusterMetadata metadata) {

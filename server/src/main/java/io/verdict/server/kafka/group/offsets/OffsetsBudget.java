@@ -42,8 +42,10 @@ public final class OffsetsBudget {
   /** The latest appended records other than offsets. */
   private final Map<ApiMessage, Cost> groupCosts = new HashMap<>();
 
+  /** Only a coordinator has the elements of its records, so the replica does not count them. */
+  private final MemoryBudget elements;
+
   private long groupBytes;
-  private long elementBytes;
   private long uncommittedBytes;
 
   /** A record and its stored form. */
@@ -66,6 +68,7 @@ public final class OffsetsBudget {
 
   public OffsetsBudget(KeyedLog log, LongSupplier heapLimit, MemoryBudget nodeBudget) {
     this.nodeBudget = nodeBudget;
+    this.elements = new MemoryBudget(Long.MAX_VALUE, nodeBudget);
     this.log = log;
     this.heapLimit = heapLimit;
   }
@@ -97,7 +100,7 @@ public final class OffsetsBudget {
     long limitBytes = heapLimit.getAsLong();
     long reserveBytes = limitBytes / RESERVE_DIVISOR;
     Size stable = log.getStableSize();
-    long freeBytes = limitBytes - stable.estimateHeapBytes() - elementBytes;
+    long freeBytes = limitBytes - stable.estimateHeapBytes() - elements.getUsedBytes();
     if (offsetGrowth > 0 || (groupGrowth > 0 && groupBytes + groupGrowth > reserveBytes)) {
       checkState(stable.sizeBytes() + encodedBytes <= MAX_STATE_BYTES, MAX_STATE_BYTES, "");
       checkState(offsetGrowth + groupGrowth <= freeBytes, limitBytes, ", its share of the heap");
@@ -121,8 +124,12 @@ public final class OffsetsBudget {
       Cost cost = estimateCost(record);
       Cost previous = record.value() == null ? groupCosts.remove(key) : groupCosts.put(key, cost);
       groupBytes += cost.totalBytes() - (previous == null ? 0 : previous.totalBytes());
-      elementBytes += cost.elementBytes() - (previous == null ? 0 : previous.elementBytes());
+      elements.reserveBytes(cost.elementBytes() - (previous == null ? 0 : previous.elementBytes()));
     }
+  }
+
+  void close() {
+    elements.close();
   }
 
   /** Counts an appended batch until {@link #releaseBatch}, from when the log counts it. */

@@ -206,6 +206,7 @@ public final class OffsetsLog {
 
   public void close() {
     isClosed = true;
+    budget.close();
     while (!waiters.isEmpty()) {
       waiters.removeFirst().onClose().run();
     }

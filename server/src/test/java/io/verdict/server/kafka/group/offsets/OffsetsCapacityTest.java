@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.verdict.client.ToolRequests;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.server.kafka.group.GroupFixture;
+import io.verdict.server.runtime.MemoryConfig;
+import io.verdict.server.runtime.MemoryUse;
+import io.verdict.server.runtime.NodeMemory;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OffsetsCapacityTest {
-  private static final long DEFAULT_HEAP_BYTES = 2L << 30;
-
   /** These are the figures of docs/sizing.md for 32 MiB of offsets. */
   private static final long OFFSET_COUNT = 480_000;
 
@@ -26,7 +27,9 @@ class OffsetsCapacityTest {
     ClusterMetadata metadata = fixture.awaitResult(new ToolRequests(fixture.admin).copyMetadata());
     int groupId = fixture.getOffsetsPartition(fixture.findCoordinator()).getGroupId();
 
-    assertThat(new HeapShare(() -> metadata, groupId, DEFAULT_HEAP_BYTES).getLimitBytes())
+    var nodeBudget = new NodeMemory(MemoryConfig.DEFAULT).getBudget(MemoryUse.CONSUMER_OFFSETS);
+
+    assertThat(new HeapShare(() -> metadata, groupId, nodeBudget).getLimitBytes())
         .isGreaterThanOrEqualTo(OFFSET_COUNT * OFFSET_HEAP_BYTES);
   }
 }
