@@ -301,7 +301,10 @@
           <configuration>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <properties>
+              <!-- Only tests with @Execution(CONCURRENT) overlap, on one thread for each 4 cores. -->
               <configurationParameters>
+                junit.jupiter.execution.parallel.enabled=true
+                junit.jupiter.execution.parallel.config.dynamic.factor=0.25
                 jqwik.database=target/jqwik-database
                 jqwik.reporting.onlyfailures=true
               </configurationParameters>

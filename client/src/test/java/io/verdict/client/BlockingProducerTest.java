@@ -1,5 +1,7 @@
 package io.verdict.client;
 
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Execution;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -85,6 +87,7 @@ class BlockingProducerTest {
   }
 
   @ParameterizedTest
+  @Execution(ExecutionMode.CONCURRENT) // Two cases wait for max.block.ms.
   @CsvSource({"none, 15000", "commit, 15000", "abort, 600000", "close, 600000"})
   void abortsAKafkaTransactionWhoseSendWaitsForBufferMemory(
       String concurrentCall, int maxBlockMillis) throws Exception {

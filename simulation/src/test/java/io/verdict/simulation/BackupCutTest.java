@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Throwables;
@@ -44,6 +46,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * clusters from random restore points. {@code -Dbackup.seed} and {@code -Dbackup.seeds} select
  * other seeds.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class BackupCutTest {
   private static final int RESTORE_COUNT = 3;
   private static final int RESTORED_READER = 1_000_000;

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class ClusterSimulationTest {
   @Test
   void passesTheFixedSeeds() throws InterruptedException {
-    int threadCount = Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
+    int threadCount = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
     SimulationBatch.Summary summary =
         SimulationBatch.runSeeds(1, 100, threadCount, /* stopsAtFailure= */ false, result -> {});
 

@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Execution;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -37,6 +39,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
 /** Runs {@code verdict recover} while a survivor has a snapshot, but not all compacted records. */
+@Execution(ExecutionMode.CONCURRENT)
 class CompactedRecoveryTest {
   private static final int KEY_COUNT = 4;
 

@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Execution;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,6 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No answer makes idempotent librdkafka lose a batch, or write it again under a new epoch. */
+@Execution(ExecutionMode.CONCURRENT)
 class IdempotentSequenceTest {
   private static final TopicPartition PARTITION = new TopicPartition("payments", 0);
 

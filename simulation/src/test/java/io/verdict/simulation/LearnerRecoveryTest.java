@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Execution;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -28,6 +30,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 
 /** Runs {@code verdict recover} while a group moves, or a learner copies it. */
+@Execution(ExecutionMode.CONCURRENT)
 class LearnerRecoveryTest {
   private static final int RECORD_COUNT = 4;
 

@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Execution;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -45,6 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code verdict recover} where the survivors are older than the brokers' disks. */
+@Execution(ExecutionMode.CONCURRENT)
 class MetadataRecoveryTest {
   private static final int RECORD_COUNT = 5;
 

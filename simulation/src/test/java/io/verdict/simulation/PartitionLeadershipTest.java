@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Execution;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every checkout writes to every broker. All durations are simulated time. */
+@Execution(ExecutionMode.CONCURRENT)
 class PartitionLeadershipTest {
   private static final Duration FAULT_DURATION = ofSeconds(20);
   private static final Duration BUSY_MESSAGE_COST = ofMillis(1);

@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Execution;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,6 +43,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /**
  * A shard knows a stock producer's transaction from its log, not from the partitions' inquiries.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class RegisteredTransactionTest {
   private static final String TRANSACTIONAL_ID = "checkpoint";
   private static final TopicPartition WRITTEN = new TopicPartition(Topics.PERMANENT.get(0), 0);

@@ -1,5 +1,7 @@
 package io.verdict.server.coordinator.epoch;
 
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Execution;
 import static io.verdict.server.coordinator.Decisions.assertAborted;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,6 +42,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
+@Execution(ExecutionMode.CONCURRENT)
 class ProducerFencingTest extends CoordinatorFixture {
   @Test
   void newEpochAbortsUndecidedTransactionsOnEveryShardAndKeepsCommittedOnes() {

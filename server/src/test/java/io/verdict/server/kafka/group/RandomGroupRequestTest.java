@@ -1,5 +1,7 @@
 package io.verdict.server.kafka.group;
 
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Execution;
 import static io.verdict.server.kafka.group.GroupFixture.GROUP;
 import static io.verdict.server.kafka.group.GroupFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -45,6 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Mixes both protocols, in every version, in one group. No request may halt a node or stay
  * unanswered, and each new coordinator must be able to load what the previous one left.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class RandomGroupRequestTest {
   private static final int REQUEST_COUNT = 1_500;
   private static final int FAILOVER_INTERVAL = 150;

@@ -1,5 +1,7 @@
 package io.verdict.server.raft.core;
 
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Execution;
 import static io.verdict.server.raft.core.RaftTestCluster.DROP_NOTHING;
 import static io.verdict.server.raft.core.RaftTestCluster.SHARD;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -20,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Elected leadership on five nodes. All durations are in simulated time. */
+@Execution(ExecutionMode.CONCURRENT)
 class RaftElectionTest {
   private static final List<Integer> GROUP_IDS = List.of(0, 1, 2, 3, 4, 5);
 

@@ -1,5 +1,7 @@
 package io.verdict.server.raft.core;
 
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Execution;
 import static io.verdict.protocol.net.NodeIdentity.NO_NODE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,6 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Runs elected and appointed groups under random faults. Safety is checked at every event, and
  * liveness after the faults end. Choose seeds with -Draft.firstSeed and -Draft.seedCount.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class RaftRandomizedTest {
   static LongStream getSeeds() {
     long firstSeed = Long.getLong("raft.firstSeed", 1);
