@@ -1,5 +1,6 @@
 package io.verdict.cli;
 
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -98,23 +99,15 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
   }
 
   void createPoint(ClientConfig config, double backlogBytesPerSecond) throws IOException {
-    try (BackupRuntime runtime = new BackupRuntime()) {
-      AsyncArchive archive = runtime.openArchive(store);
-      ProgressPrinter progress = new ProgressPrinter(/* printsPoints= */ false);
-      PointReport report =
-          new PointReport(
-              runtime.runTask(
-                  () ->
-                      new Archiver(
-                              runtime.loop,
-                              runtime.connectToCluster(config),
-                              archive,
-                              backlogBytesPerSecond,
-                              progress)
-                          .createPoint(STALL_TIMEOUT)));
-      output.printReport(
-          report, () -> "Created the restore point %s.".formatted(report.formatText()));
-    }
+    PointReport report =
+        new PointReport(
+            runArchiverTask(
+                config,
+                backlogBytesPerSecond,
+                new ProgressPrinter(/* printsPoints= */ false),
+                archiver -> archiver.createPoint(STALL_TIMEOUT)));
+    output.printReport(
+        report, () -> "Created the restore point %s.".formatted(report.formatText()));
   }
 
   void runArchiver(
@@ -123,18 +116,30 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
       @Nullable Duration retention,
       double backlogBytesPerSecond)
       throws IOException {
+    runArchiverTask(
+        config,
+        backlogBytesPerSecond,
+        new ProgressPrinter(/* printsPoints= */ true),
+        archiver -> archiver.runContinuously(interval, retention));
+  }
+
+  private <T> T runArchiverTask(
+      ClientConfig config,
+      double backlogBytesPerSecond,
+      ProgressPrinter progress,
+      Function<Archiver, CompletableFuture<T>> task)
+      throws IOException {
     try (BackupRuntime runtime = new BackupRuntime()) {
       AsyncArchive archive = runtime.openArchive(store);
-      ProgressPrinter progress = new ProgressPrinter(/* printsPoints= */ true);
-      runtime.runTask(
+      return runtime.runTask(
           () ->
-              new Archiver(
+              task.apply(
+                  new Archiver(
                       runtime.loop,
                       runtime.connectToCluster(config),
                       archive,
                       backlogBytesPerSecond,
-                      progress)
-                  .runContinuously(interval, retention));
+                      progress)));
     }
   }
 

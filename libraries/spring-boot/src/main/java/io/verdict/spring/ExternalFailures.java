@@ -70,9 +70,7 @@ final class ExternalFailures {
   /** Seeks to the first of {@code records} in each partition. */
   static void seekToRecords(
       Iterable<? extends ConsumerRecord<?, ?>> records, Consumer<?, ?> consumer) {
-    List<ConsumerRecord<?, ?>> recordList = new ArrayList<>();
-    records.forEach(recordList::add);
-    SeekUtils.doSeeksToBegin(recordList, consumer, LOGGER);
+    SeekUtils.doSeeksToBegin(RecordLists.copyRecords(records), consumer, LOGGER);
   }
 
   private static boolean isConfigurationError(Throwable cause) {

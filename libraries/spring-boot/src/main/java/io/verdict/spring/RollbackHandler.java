@@ -77,8 +77,7 @@ final class RollbackHandler<K, V> implements AfterRollbackProcessor<K, V>, Deliv
       Exception failure,
       boolean recoverable,
       EOSMode eosMode) {
-    List<ConsumerRecord<K, V>> allRecords = new ArrayList<>();
-    records.forEach(allRecords::add);
+    List<ConsumerRecord<K, V>> allRecords = RecordLists.copyRecords(records);
     runRecovery(
         allRecords,
         consumer,

@@ -51,8 +51,7 @@ public class VerdictAfterRollbackProcessor<K, V> extends DefaultAfterRollbackPro
       Exception exception,
       boolean recoverable,
       EOSMode eosMode) {
-    List<ConsumerRecord<K, V>> allRecords = new ArrayList<>();
-    records.forEach(allRecords::add);
+    List<ConsumerRecord<K, V>> allRecords = RecordLists.copyRecords(records);
     super.processBatch(records, allRecords, consumer, container, exception, recoverable, eosMode);
   }
 }

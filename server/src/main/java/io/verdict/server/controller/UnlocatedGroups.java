@@ -22,10 +22,6 @@ final class UnlocatedGroups {
     groupIds.add(Range.closedOpen(firstGroupId, endGroupId));
   }
 
-  void addGroup(int groupId) {
-    addRange(groupId, groupId + 1);
-  }
-
   void removeGroup(int groupId) {
     groupIds.remove(Range.closedOpen(groupId, groupId + 1));
   }

@@ -148,27 +148,6 @@ public final class MeasuredControllers implements AutoCloseable {
     running.disk().close();
   }
 
-  void eraseNode(int nodeId) throws IOException {
-    MoreFiles.deleteRecursively(directory.resolve("node-" + nodeId));
-    MoreFiles.deleteRecursively(getStoreDirectory(directory, nodeId));
-  }
-
-  /** Returns whether the node's current data directory is a voter of every shard. */
-  boolean isVoter(int nodeId) {
-    return nodes.get(nodeId).node().getServingLoops().join().stream()
-        .allMatch(loop -> isVoter(nodeId, loop));
-  }
-
-  private static boolean isVoter(int nodeId, NodeLoop loop) {
-    ReplicaId self = new ReplicaId(nodeId, loop.context().identity().directoryId());
-    return CompletableFuture.supplyAsync(
-            () ->
-                loop.coordinator().getReplicas().stream()
-                    .allMatch(replica -> replica.getVoters().contains(self)),
-            loop.context().loop())
-        .join();
-  }
-
   public int getLeaderId(int shard) {
     return runCall(
         () ->
@@ -191,14 +170,6 @@ public final class MeasuredControllers implements AutoCloseable {
   public static long measureHeapMebibytes() {
     ManagementFactory.getMemoryMXBean().gc();
     return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20;
-  }
-
-  /** Returns a number from a file of this process under Linux's {@code /proc}. */
-  static long readProcessCounter(String fileName, String counterName) throws IOException {
-    return Files.readAllLines(Path.of("/proc/self", fileName)).stream()
-        .filter(line -> line.startsWith(counterName + ":"))
-        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
-        .sum();
   }
 
   public static String formatLatencies(Histogram micros) {

@@ -150,27 +150,13 @@ public sealed interface TransactionRequest {
   }
 
   static TransactionRequest fromMessage(Connection connection, CommitEvenIfEmpty message) {
-    return new Commit(
-        new Requester.Client(connection),
-        message.transactionId(),
-        new int[0],
-        null,
-        null,
-        Commit.NO_DEADLINE,
-        /* awaitsInquiry= */ false,
-        /* omitsDeletedPartitions= */ false);
+    return createCommitWithoutInquiry(
+        connection, message.transactionId(), /* omitsDeletedPartitions= */ false);
   }
 
   static TransactionRequest fromMessage(Connection connection, CommitRemainingPartitions message) {
-    return new Commit(
-        new Requester.Client(connection),
-        message.transactionId(),
-        new int[0],
-        null,
-        null,
-        Commit.NO_DEADLINE,
-        /* awaitsInquiry= */ false,
-        /* omitsDeletedPartitions= */ true);
+    return createCommitWithoutInquiry(
+        connection, message.transactionId(), /* omitsDeletedPartitions= */ true);
   }
 
   static TransactionRequest fromMessage(Connection connection, AbortTransaction message) {
@@ -207,6 +193,19 @@ public sealed interface TransactionRequest {
   static TransactionRequest fromMessage(Connection connection, RegisterTransaction message) {
     return new Register(
         new Requester.Registrant(connection, message.requestId()), message.registration());
+  }
+
+  private static Commit createCommitWithoutInquiry(
+      Connection connection, TransactionId id, boolean omitsDeletedPartitions) {
+    return new Commit(
+        new Requester.Client(connection),
+        id,
+        new int[0],
+        null,
+        null,
+        Commit.NO_DEADLINE,
+        /* awaitsInquiry= */ false,
+        omitsDeletedPartitions);
   }
 
   /** Returns the heap that this request takes until it is answered. */

@@ -213,25 +213,15 @@ public final class VoteCollector implements ClusterView.Listener {
     tallies.values().forEach(tally -> tally.isIdle = true);
   }
 
-  /**
-   * The requester of a withdrawal. It passes on only an abort: after any other answer the producer
-   * must keep waiting for its votes.
-   */
-  private final class Withdrawal implements Connection {
-    private final ReturnAddress returnAddress;
+  /** The path from this shard through a broker to a producer, as the source of a request. */
+  private abstract class ReturnPath implements Connection {
+    final ReturnAddress returnAddress;
 
-    Withdrawal(ReturnAddress returnAddress) {
+    ReturnPath(ReturnAddress returnAddress) {
       this.returnAddress = returnAddress;
     }
 
-    @Override
-    public void send(Message message) {
-      if (message instanceof TransactionStatus status
-          && status.decision() instanceof Decision.Abort) {
-        brokers.sendToProducer(returnAddress, Versions.V4, status);
-      }
-    }
-
+    /** No close event follows, so nothing may keep state for this connection. */
     @Override
     public boolean isOpen() {
       return false;
@@ -240,13 +230,6 @@ public final class VoteCollector implements ClusterView.Listener {
     @Override
     public boolean isWritable() {
       return true;
-    }
-
-    /** A broker has admitted the voted writes, so the return address is that of their owner. */
-    @Override
-    public Peer getPeer() {
-      return new Peer(
-          context.identity(), "", context.loopIndex(), context.loopCount(), Versions.V4);
     }
 
     @Override
@@ -258,10 +241,34 @@ public final class VoteCollector implements ClusterView.Listener {
     public void close() {}
   }
 
+  /**
+   * The requester of a withdrawal. It passes on only an abort: after any other answer the producer
+   * must keep waiting for its votes.
+   */
+  private final class Withdrawal extends ReturnPath {
+    Withdrawal(ReturnAddress returnAddress) {
+      super(returnAddress);
+    }
+
+    @Override
+    public void send(Message message) {
+      if (message instanceof TransactionStatus status
+          && status.decision() instanceof Decision.Abort) {
+        brokers.sendToProducer(returnAddress, Versions.V4, status);
+      }
+    }
+
+    /** A broker has admitted the voted writes, so the return address is that of their owner. */
+    @Override
+    public Peer getPeer() {
+      return new Peer(
+          context.identity(), "", context.loopIndex(), context.loopCount(), Versions.V4);
+    }
+  }
+
   /** The votes of one transaction and, once they are complete, the path to its producer. */
-  final class Tally implements Connection {
+  final class Tally extends ReturnPath {
     private final TransactionId id;
-    private final ReturnAddress returnAddress;
 
     /** See {@link RetriableWrite}. */
     private final int firstGroupId;
@@ -282,8 +289,8 @@ public final class VoteCollector implements ClusterView.Listener {
     private boolean isWithdrawn;
 
     private Tally(TransactionId id, ReturnAddress returnAddress, int partCount, int firstGroupId) {
+      super(returnAddress);
       this.id = id;
-      this.returnAddress = returnAddress;
       this.firstGroupId = firstGroupId;
       groupIds = new int[partCount];
       baseOffsets = new long[partCount];
@@ -342,28 +349,9 @@ public final class VoteCollector implements ClusterView.Listener {
           returnAddress, requireNonNull(request).wireVersion(), id, baseOffsets, message);
     }
 
-    /** No close event follows, so nothing may keep state for this connection. */
-    @Override
-    public boolean isOpen() {
-      return false;
-    }
-
-    @Override
-    public boolean isWritable() {
-      return true;
-    }
-
     @Override
     public Peer getPeer() {
       return requireNonNull(peer);
     }
-
-    @Override
-    public long getLastReceiveNanos() {
-      return context.loop().getActiveNanos();
-    }
-
-    @Override
-    public void close() {}
   }
 }

@@ -457,10 +457,6 @@ public final class PartitionState {
     return Iterables.concat(getOpenTransactions(), deferredTransactions.values());
   }
 
-  int getDeferredTransactionCount() {
-    return deferredTransactions.size();
-  }
-
   public Collection<PartitionTransaction> getOpenTransactions() {
     return unmarkedTransactions.getOpenTransactions();
   }
