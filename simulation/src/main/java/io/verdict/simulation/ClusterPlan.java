@@ -60,6 +60,11 @@ record ClusterPlan(
             drawMemoryConfig(context)));
   }
 
+  ClusterPlan withComponents(ComponentConfigs configs) {
+    return new ClusterPlan(
+        controllerCount, brokerCount, sharedNodeCount, shardCount, partitionCount, configs);
+  }
+
   int getNodeCount() {
     return controllerCount + brokerCount - sharedNodeCount;
   }

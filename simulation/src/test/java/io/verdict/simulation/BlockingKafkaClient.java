@@ -9,12 +9,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
@@ -82,6 +86,22 @@ final class BlockingKafkaClient {
                 .setProducerId(producer.producerId())
                 .setProducerEpoch(producer.producerEpoch())
                 .setCommitted(isCommit)));
+  }
+
+  /** Returns a request with the first batch of {@code producer}'s transaction in a partition. */
+  static ProduceRequestData createFirstProduce(
+      String transactionalId,
+      InitProducerIdResponseData producer,
+      TopicPartition partition,
+      SimpleRecord record) {
+    MemoryRecords batch =
+        MemoryRecords.withTransactionalRecords(
+            Compression.NONE,
+            producer.producerId(),
+            producer.producerEpoch(),
+            /* baseSequence= */ 0,
+            record);
+    return KafkaRequests.createProduce(transactionalId, partition, batch);
   }
 
   private Result retryCall(Consumer<KafkaProtocolClient.Callback> call) {

@@ -3,7 +3,6 @@ package io.verdict.simulation;
 import static java.util.Objects.requireNonNull;
 
 import io.verdict.server.kafka.connection.KafkaConnection;
-import io.verdict.server.kafka.connection.KafkaTransport;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -115,28 +114,15 @@ class CollidingKeysTest {
     scenario.waitUntil(Duration.ofMinutes(1), () -> responseCount == count);
   }
 
-  private final class CountingTransport implements KafkaTransport {
+  private final class CountingTransport extends UnboundedKafkaTransport {
     @Override
     public void sendResponse(ByteBuffer response) {
       responseCount++;
     }
 
     @Override
-    public boolean isWritable() {
-      return true;
-    }
-
-    @Override
-    public void setReadEnabled(boolean enabled) {}
-
-    @Override
     public void close() {
       throw new AssertionError("The request was refused");
-    }
-
-    @Override
-    public String getClientHost() {
-      return "client";
     }
   }
 }

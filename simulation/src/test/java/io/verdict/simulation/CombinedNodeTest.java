@@ -13,14 +13,7 @@ import org.junit.jupiter.api.Test;
 class CombinedNodeTest {
   @Test
   void movesPartitionsWhenAStalledKeyStoreBlocksCheckpoints() {
-    ComponentConfigs defaults = ComponentConfigs.DEFAULT;
-    ComponentConfigs components =
-        new ComponentConfigs(
-            StorageConfig.TINY,
-            defaults.raft(),
-            defaults.controller(),
-            defaults.coordinator(),
-            defaults.broker());
+    ComponentConfigs components = ComponentConfigs.DEFAULT.withStorage(StorageConfig.TINY);
     Scenario scenario = new Scenario(new ClusterPlan(3, 3, 3, 1, 3, components));
     scenario.waitUntilReplicated();
     CommitLoad load = new CommitLoad(scenario);

@@ -3,7 +3,6 @@ package io.verdict.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.verdict.server.node.NodeConfig;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -35,20 +34,7 @@ class ControllerListTest {
 
   private void restartWithThreeControllers(int nodeId) {
     SimulatedNode node = scenario.cluster.nodes.get(nodeId);
-    NodeConfig config = node.config;
-    node.killProcess();
-    node.config =
-        new NodeConfig(
-            nodeId,
-            config.roles(),
-            config.controllers().subList(0, 3),
-            config.listener(),
-            config.advertisedListener(),
-            config.rack(),
-            config.shardCount(),
-            config.timing());
-    node.startProcess();
-    scenario.runFor(Duration.ofSeconds(3));
+    scenario.restartController(node, node.config.controllers().subList(0, 3));
   }
 
   private void assertVoterCount(int expectedCount) {

@@ -269,18 +269,14 @@ class ControllerOverloadTest {
     ComponentConfigs defaults = ClusterPlan.createDefault(5, 3, 2).components();
     CoordinatorConfig coordinator = defaults.coordinator();
     ComponentConfigs components =
-        new ComponentConfigs(
-            defaults.storage(),
-            defaults.raft(),
-            defaults.controller(),
+        defaults.withCoordinator(
             new CoordinatorConfig(
                 coordinator.keyRetention(),
                 coordinator.resolveWindow(),
                 coordinator.producerIdleTimeout(),
                 coordinator.maxOpenProducers(),
                 maxPendingRequests,
-                coordinator.logRetentionBytes()),
-            defaults.broker());
+                coordinator.logRetentionBytes()));
     return Scenario.startCluster(new ClusterPlan(5, 3, 0, 1, 2, components));
   }
 }

@@ -131,11 +131,7 @@ class ConvergenceCheckTest {
         0,
         1,
         1,
-        new ComponentConfigs(
-            defaults.storage(),
-            defaults.raft(),
-            defaults.controller(),
-            defaults.coordinator(),
+        defaults.withBroker(
             new BrokerConfig(
                 broker.deferralDelayPercent(),
                 broker.blockingTimeout(),

@@ -1,5 +1,6 @@
 package io.verdict.simulation;
 
+import static io.verdict.simulation.BlockingKafkaClient.createFirstProduce;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,10 +18,8 @@ import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -122,18 +121,12 @@ class DeletionBarrierTest {
 
   private InitProducerIdResponseData beginKafkaTransaction() {
     InitProducerIdResponseData producer = client.initializeProducer(TRANSACTIONAL_ID);
-    MemoryRecords records =
-        MemoryRecords.withTransactionalRecords(
-            Compression.NONE,
-            producer.producerId(),
-            producer.producerEpoch(),
-            0,
-            new SimpleRecord(new byte[1]));
     int groupId = scenario.cluster.getMetadata().getTopic(PARTITION.topic()).groupIds()[0];
     assertThat(
             client.callNode(
                 scenario.cluster.findLeader(groupId),
-                KafkaRequests.createProduce(TRANSACTIONAL_ID, PARTITION, records)))
+                createFirstProduce(
+                    TRANSACTIONAL_ID, producer, PARTITION, new SimpleRecord(new byte[1]))))
         .isEqualTo(Errors.NONE);
     return producer;
   }

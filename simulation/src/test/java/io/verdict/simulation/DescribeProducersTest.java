@@ -1,16 +1,15 @@
 package io.verdict.simulation;
 
+import static io.verdict.simulation.BlockingKafkaClient.createFirstProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.DescribeProducersResponse;
 import org.junit.jupiter.api.Test;
@@ -26,14 +25,10 @@ class DescribeProducersTest {
     for (int number = 0; number < PRODUCER_COUNT; number++) {
       String id = "subtask-" + number;
       InitProducerIdResponseData producer = client.initializeProducer(id);
-      MemoryRecords records =
-          MemoryRecords.withTransactionalRecords(
-              Compression.NONE,
-              producer.producerId(),
-              producer.producerEpoch(),
-              0,
-              new SimpleRecord(new byte[1]));
-      assertThat(client.callLeader(partition, KafkaRequests.createProduce(id, partition, records)))
+      assertThat(
+              client.callLeader(
+                  partition,
+                  createFirstProduce(id, producer, partition, new SimpleRecord(new byte[1]))))
           .isEqualTo(Errors.NONE);
     }
 

@@ -1,5 +1,6 @@
 package io.verdict.simulation;
 
+import static io.verdict.simulation.BlockingKafkaClient.createFirstProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,13 +18,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
@@ -325,14 +324,8 @@ class FullDiskTest {
   }
 
   private static ProduceRequestData createProduce(InitProducerIdResponseData epoch) {
-    MemoryRecords records =
-        MemoryRecords.withTransactionalRecords(
-            Compression.NONE,
-            epoch.producerId(),
-            epoch.producerEpoch(),
-            0,
-            new SimpleRecord(Topics.createValue(0, 0, 0)));
-    return KafkaRequests.createProduce(TRANSACTIONAL_ID, PARTITION, records);
+    return createFirstProduce(
+        TRANSACTIONAL_ID, epoch, PARTITION, new SimpleRecord(Topics.createValue(0, 0, 0)));
   }
 
   private void assertRecovery() {

@@ -1,7 +1,5 @@
 package io.verdict.simulation;
 
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.Execution;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,6 +21,8 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -435,7 +435,8 @@ class IdempotentSequenceTest {
    * Returns a cluster whose partitions with over 10 producers forget one after 1 to 2 idle minutes.
    */
   private static ClusterPlan createPlan() {
-    ComponentConfigs defaults = ClusterPlan.createDefault(3, 3, 1).components();
+    ClusterPlan plan = ClusterPlan.createDefault(3, 3, 1);
+    ComponentConfigs defaults = plan.components();
     BrokerConfig broker = defaults.broker();
     BrokerConfig expiring =
         new BrokerConfig(
@@ -448,17 +449,6 @@ class IdempotentSequenceTest {
             /* maxProducers= */ 2_000,
             broker.maxOpenTransactions(),
             broker.minRelayBrokerCount());
-    return new ClusterPlan(
-        3,
-        3,
-        0,
-        3,
-        1,
-        new ComponentConfigs(
-            defaults.storage(),
-            defaults.raft(),
-            defaults.controller(),
-            defaults.coordinator(),
-            expiring));
+    return plan.withComponents(defaults.withBroker(expiring));
   }
 }

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.verdict.protocol.message.ProxyMessage.ProxyResponse;
 import io.verdict.protocol.net.Versions;
 import io.verdict.server.kafka.connection.KafkaConnection;
-import io.verdict.server.kafka.connection.KafkaTransport;
 import io.verdict.server.runtime.MemoryBudget;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -327,7 +326,7 @@ class KafkaProxyTest {
   }
 
   /** A connection that has sent no ApiVersions request, like most of those of kafkajs. */
-  private final class Client implements KafkaTransport {
+  private final class Client extends UnboundedKafkaTransport {
     private static final Duration TIMEOUT = ofSeconds(10);
 
     private final SimulatedNode node;
@@ -379,19 +378,6 @@ class KafkaProxyTest {
     }
 
     @Override
-    public boolean isWritable() {
-      return true;
-    }
-
-    @Override
-    public void setReadEnabled(boolean enabled) {}
-
-    @Override
     public void close() {}
-
-    @Override
-    public String getClientHost() {
-      return "127.0.0.1";
-    }
   }
 }

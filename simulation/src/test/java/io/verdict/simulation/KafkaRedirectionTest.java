@@ -1,12 +1,12 @@
 package io.verdict.simulation;
 
+import static io.verdict.simulation.BlockingKafkaClient.createFirstProduce;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.server.kafka.connection.KafkaConnection;
-import io.verdict.server.kafka.connection.KafkaTransport;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
@@ -17,13 +17,11 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -120,16 +118,10 @@ class KafkaRedirectionTest {
         new BlockingKafkaClient(scenario, /* isJava= */ true).initializeProducer("checkout");
     scenario.network.isolateHost(leader.getHost());
     scenario.runFor(ofSeconds(5));
-    MemoryRecords batch =
-        MemoryRecords.withTransactionalRecords(
-            Compression.NONE,
-            producer.producerId(),
-            producer.producerEpoch(),
-            0,
-            new SimpleRecord(new byte[1]));
     var request =
         new ProduceRequest(
-            KafkaRequests.createProduce("checkout", getTopicPartition(), batch),
+            createFirstProduce(
+                "checkout", producer, getTopicPartition(), new SimpleRecord(new byte[1])),
             KafkaRequests.getVersion(ApiKeys.PRODUCE, /* usesProtocolV1= */ false));
     assertThat(new Exchange(leader, request).awaitResponse(ofSeconds(2)).errorCounts())
         .containsOnlyKeys(Errors.NOT_LEADER_OR_FOLLOWER);
@@ -314,7 +306,7 @@ class KafkaRedirectionTest {
   }
 
   /** One request on a connection of its own. */
-  private final class Exchange implements KafkaTransport {
+  private final class Exchange extends UnboundedKafkaTransport {
     private final RequestHeader header;
     private ByteBuffer response;
     private boolean isClosed;
@@ -342,21 +334,8 @@ class KafkaRedirectionTest {
     }
 
     @Override
-    public boolean isWritable() {
-      return true;
-    }
-
-    @Override
-    public void setReadEnabled(boolean enabled) {}
-
-    @Override
     public void close() {
       isClosed = true;
-    }
-
-    @Override
-    public String getClientHost() {
-      return "127.0.0.1";
     }
   }
 }

@@ -80,19 +80,7 @@ class KeyAbsenceValidatorTest {
     ComponentConfigs defaults = ComponentConfigs.DEFAULT;
     CoordinatorConfig coordinator =
         new CoordinatorConfig(retention, resolveWindow, Duration.ofHours(1), 1_000, 1_000, 1 << 20);
-    ClusterPlan plan =
-        new ClusterPlan(
-            3,
-            3,
-            3,
-            1,
-            1,
-            new ComponentConfigs(
-                defaults.storage(),
-                defaults.raft(),
-                defaults.controller(),
-                coordinator,
-                defaults.broker()));
+    ClusterPlan plan = new ClusterPlan(3, 3, 3, 1, 1, defaults.withCoordinator(coordinator));
     scenario = new Scenario(plan);
     scenario.waitUntilReplicated();
     clients = new OutcomeClients(scenario);

@@ -1,7 +1,5 @@
 package io.verdict.simulation;
 
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.Execution;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,7 +12,6 @@ import io.verdict.protocol.message.RaftMessage.FetchedEntries;
 import io.verdict.protocol.metadata.AdminOperation.CreateTopic;
 import io.verdict.protocol.metadata.AdminOperation.ReassignPartition;
 import io.verdict.protocol.metadata.ClusterDescription.Controller;
-import io.verdict.server.node.NodeConfig;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.read.ReadResult;
 import io.verdict.server.wal.OfflineLogReader;
@@ -28,6 +25,8 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Runs {@code verdict recover} while a group moves, or a learner copies it. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -257,12 +256,14 @@ class LearnerRecoveryTest {
     List<SimulatedNode> controllers = scenario.cluster.controllers;
     List<SimulatedNode> addedNodes = controllers.subList(3, 5);
     List<Controller> addresses = controllers.get(0).config.controllers();
-    controllers.subList(0, 3).forEach(node -> restartController(node, addresses.subList(0, 3)));
+    controllers
+        .subList(0, 3)
+        .forEach(node -> scenario.restartController(node, addresses.subList(0, 3)));
     addedNodes.forEach(SimulatedNode::eraseDisk);
     waitForMetadataVoters(3);
     SimulatedNode survivor = controllers.get(2);
     survivor.killProcess();
-    controllers.subList(0, 2).forEach(node -> restartController(node, addresses));
+    controllers.subList(0, 2).forEach(node -> scenario.restartController(node, addresses));
     addedNodes.forEach(SimulatedNode::startProcess);
     waitForMetadataVoters(5);
     clients = new OutcomeClients(scenario);
@@ -270,7 +271,7 @@ class LearnerRecoveryTest {
     commitRecords(RECORD_COUNT);
     addedNodes.forEach(SimulatedNode::killProcess);
     replaceDisks(controllers.subList(0, 2));
-    restartController(survivor, addresses);
+    scenario.restartController(survivor, addresses);
     scenario.runFor(Duration.ofSeconds(20));
 
     assertPlanNeeds(addedNodes);
@@ -330,23 +331,6 @@ class LearnerRecoveryTest {
 
     assertThat(scenario.cluster.findLeader(groupId)).as("leader").isNotNull();
     assertThat(countRecords()).isEqualTo(RECORD_COUNT);
-  }
-
-  private void restartController(SimulatedNode node, List<Controller> controllers) {
-    NodeConfig config = node.config;
-    node.killProcess();
-    node.config =
-        new NodeConfig(
-            config.nodeId(),
-            config.roles(),
-            controllers,
-            config.listener(),
-            config.advertisedListener(),
-            config.rack(),
-            config.shardCount(),
-            config.timing());
-    node.startProcess();
-    scenario.runFor(Duration.ofSeconds(3));
   }
 
   private void waitForMetadataVoters(int expectedCount) {

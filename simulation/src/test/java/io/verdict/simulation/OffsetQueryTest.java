@@ -1,5 +1,6 @@
 package io.verdict.simulation;
 
+import static io.verdict.simulation.BlockingKafkaClient.createFirstProduce;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
@@ -21,7 +21,6 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetFor
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -105,16 +104,14 @@ class OffsetQueryTest {
 
   private InitProducerIdResponseData beginTransaction(String transactionalId, long timestamp) {
     InitProducerIdResponseData producer = client.initializeProducer(transactionalId);
-    MemoryRecords batch =
-        MemoryRecords.withTransactionalRecords(
-            Compression.NONE,
-            producer.producerId(),
-            producer.producerEpoch(),
-            0,
-            new SimpleRecord(timestamp, new byte[1]));
     assertThat(
             client.callLeader(
-                PARTITION, KafkaRequests.createProduce(transactionalId, PARTITION, batch)))
+                PARTITION,
+                createFirstProduce(
+                    transactionalId,
+                    producer,
+                    PARTITION,
+                    new SimpleRecord(timestamp, new byte[1]))))
         .isEqualTo(Errors.NONE);
     return producer;
   }

@@ -1,5 +1,6 @@
 package io.verdict.simulation;
 
+import static io.verdict.simulation.BlockingKafkaClient.createFirstProduce;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,10 +15,8 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -103,14 +102,9 @@ class OpenTransactionRecoveryTest {
   }
 
   private static Errors sendBatch(BlockingKafkaClient client, InitProducerIdResponseData producer) {
-    MemoryRecords records =
-        MemoryRecords.withTransactionalRecords(
-            Compression.NONE,
-            producer.producerId(),
-            producer.producerEpoch(),
-            /* baseSequence= */ 0,
-            new SimpleRecord(Topics.createValue(0, 0, 0)));
     return client.callLeader(
-        PARTITION, KafkaRequests.createProduce(TRANSACTIONAL_ID, PARTITION, records));
+        PARTITION,
+        createFirstProduce(
+            TRANSACTIONAL_ID, producer, PARTITION, new SimpleRecord(Topics.createValue(0, 0, 0))));
   }
 }

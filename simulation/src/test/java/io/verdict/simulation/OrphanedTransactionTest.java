@@ -1,5 +1,6 @@
 package io.verdict.simulation;
 
+import static io.verdict.simulation.BlockingKafkaClient.createFirstProduce;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,10 +8,8 @@ import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
@@ -44,14 +43,9 @@ class OrphanedTransactionTest {
 
   private Errors sendBatch(String topic) {
     TopicPartition partition = new TopicPartition(topic, 0);
-    MemoryRecords records =
-        MemoryRecords.withTransactionalRecords(
-            Compression.NONE,
-            producer.producerId(),
-            producer.producerEpoch(),
-            0,
-            new SimpleRecord(Topics.createValue(0, 0, 0)));
     return client.callLeader(
-        partition, KafkaRequests.createProduce(TRANSACTIONAL_ID, partition, records));
+        partition,
+        createFirstProduce(
+            TRANSACTIONAL_ID, producer, partition, new SimpleRecord(Topics.createValue(0, 0, 0))));
   }
 }

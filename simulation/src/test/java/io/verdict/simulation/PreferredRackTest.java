@@ -94,19 +94,13 @@ class PreferredRackTest {
   }
 
   private static ClusterPlan createPlan() {
-    ComponentConfigs defaults = ClusterPlan.createDefault(5, 6, 4).components();
-    return new ClusterPlan(
-        5,
-        6,
-        0,
-        3,
-        4,
-        new ComponentConfigs(
-            defaults.storage(),
-            defaults.raft(),
-            defaults.controller().withRackPreference(new RackPreference(List.of("rack1", "rack2"))),
-            defaults.coordinator(),
-            defaults.broker()));
+    ClusterPlan plan = ClusterPlan.createDefault(5, 6, 4);
+    ComponentConfigs defaults = plan.components();
+    return plan.withComponents(
+        defaults.withController(
+            defaults
+                .controller()
+                .withRackPreference(new RackPreference(List.of("rack1", "rack2")))));
   }
 
   private VerdictProducer<String, String> openLocalProducer() {

@@ -1,15 +1,14 @@
 package io.verdict.simulation;
 
+import static io.verdict.simulation.BlockingKafkaClient.createFirstProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.server.coordinator.CoordinatorConfig;
 import io.verdict.server.node.ComponentConfigs;
 import java.time.Duration;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
@@ -25,16 +24,14 @@ class ProducerLimitTest {
     SimulatedProducer running = scenario.openProducer();
     InitProducerIdResponseData precommitted = client.initializeProducer("precommitted");
     TopicPartition partition = new TopicPartition(Topics.PERMANENT.get(0), 0);
-    MemoryRecords batch =
-        MemoryRecords.withTransactionalRecords(
-            Compression.NONE,
-            precommitted.producerId(),
-            precommitted.producerEpoch(),
-            0,
-            new SimpleRecord(Topics.createValue(0, 0, 0)));
     assertThat(
             client.callLeader(
-                partition, KafkaRequests.createProduce("precommitted", partition, batch)))
+                partition,
+                createFirstProduce(
+                    "precommitted",
+                    precommitted,
+                    partition,
+                    new SimpleRecord(Topics.createValue(0, 0, 0)))))
         .isEqualTo(Errors.NONE);
     scenario.runFor(Duration.ofSeconds(61));
 
@@ -49,7 +46,8 @@ class ProducerLimitTest {
   }
 
   private static ClusterPlan createPlan() {
-    ComponentConfigs defaults = ClusterPlan.createDefault(3, 3, 1).components();
+    ClusterPlan plan = ClusterPlan.createDefault(3, 3, 1);
+    ComponentConfigs defaults = plan.components();
     CoordinatorConfig coordinator = defaults.coordinator();
     CoordinatorConfig limited =
         new CoordinatorConfig(
@@ -59,17 +57,6 @@ class ProducerLimitTest {
             MAX_OPEN_PRODUCERS,
             coordinator.maxPendingRequests(),
             coordinator.logRetentionBytes());
-    return new ClusterPlan(
-        3,
-        3,
-        0,
-        3,
-        1,
-        new ComponentConfigs(
-            defaults.storage(),
-            defaults.raft(),
-            defaults.controller(),
-            limited,
-            defaults.broker()));
+    return plan.withComponents(defaults.withCoordinator(limited));
   }
 }

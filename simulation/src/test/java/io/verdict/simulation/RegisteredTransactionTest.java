@@ -1,7 +1,5 @@
 package io.verdict.simulation;
 
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.Execution;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,6 +34,8 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -462,7 +462,8 @@ class RegisteredTransactionTest {
   }
 
   private static ClusterPlan createPlan() {
-    ComponentConfigs defaults = ClusterPlan.createDefault(3, 3, 1).components();
+    ClusterPlan plan = ClusterPlan.createDefault(3, 3, 1);
+    ComponentConfigs defaults = plan.components();
     CoordinatorConfig coordinator = defaults.coordinator();
     CoordinatorConfig limited =
         new CoordinatorConfig(
@@ -472,17 +473,6 @@ class RegisteredTransactionTest {
             MAX_OPEN_PRODUCERS,
             coordinator.maxPendingRequests(),
             coordinator.logRetentionBytes());
-    return new ClusterPlan(
-        3,
-        3,
-        0,
-        3,
-        1,
-        new ComponentConfigs(
-            StorageConfig.TINY,
-            defaults.raft(),
-            defaults.controller(),
-            limited,
-            defaults.broker()));
+    return plan.withComponents(defaults.withStorage(StorageConfig.TINY).withCoordinator(limited));
   }
 }

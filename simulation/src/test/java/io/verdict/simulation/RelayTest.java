@@ -172,11 +172,7 @@ class RelayTest {
         0,
         1,
         BROKER_COUNT,
-        new ComponentConfigs(
-            defaults.storage(),
-            defaults.raft(),
-            defaults.controller(),
-            defaults.coordinator(),
+        defaults.withBroker(
             defaults
                 .broker()
                 .withSettings(

@@ -10,8 +10,10 @@ import io.verdict.protocol.message.GatewayMessage.OutcomeBatch;
 import io.verdict.protocol.message.GatewayMessage.VoteBatch;
 import io.verdict.protocol.message.TunnelMessage.OpenTunnel;
 import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.protocol.metadata.ClusterDescription.Controller;
 import io.verdict.server.controller.ControllerConfig;
 import io.verdict.server.node.ComponentConfigs;
+import io.verdict.server.node.NodeConfig;
 import io.verdict.server.raft.RaftConfig;
 import io.verdict.server.wal.StorageConfig;
 import io.verdict.testkit.history.Event;
@@ -79,30 +81,14 @@ final class Scenario {
   static ClusterPlan limitClusterVersion(ClusterPlan plan, int clusterVersion) {
     ComponentConfigs components = plan.components();
     ControllerConfig controller = components.controller();
-    return new ClusterPlan(
-        plan.controllerCount(),
-        plan.brokerCount(),
-        plan.sharedNodeCount(),
-        plan.shardCount(),
-        plan.partitionCount(),
-        new ComponentConfigs(
-            components.storage(),
-            components.raft(),
-            controller.withSettings(clusterVersion, controller.minBalancedWriteRate()),
-            components.coordinator(),
-            components.broker()));
+    return plan.withComponents(
+        components.withController(
+            controller.withSettings(clusterVersion, controller.minBalancedWriteRate())));
   }
 
   /** Starts three nodes with both roles, whose WAL files and segments fill quickly. */
   static Scenario startClusterWithTinyStorage() {
-    ComponentConfigs defaults = ComponentConfigs.DEFAULT;
-    ComponentConfigs components =
-        new ComponentConfigs(
-            StorageConfig.TINY,
-            defaults.raft(),
-            defaults.controller(),
-            defaults.coordinator(),
-            defaults.broker());
+    ComponentConfigs components = ComponentConfigs.DEFAULT.withStorage(StorageConfig.TINY);
     Scenario scenario = new Scenario(new ClusterPlan(3, 3, 3, 1, 1, components));
     scenario.waitUntilReplicated();
     return scenario;
@@ -124,19 +110,7 @@ final class Scenario {
             raft.maxConnectionInFlightBytes(),
             raft.maxUncommittedBytes(),
             raft.catchUpBytesPerSecond());
-    return startCluster(
-        new ClusterPlan(
-            3,
-            brokerCount,
-            0,
-            1,
-            1,
-            new ComponentConfigs(
-                defaults.storage(),
-                limited,
-                defaults.controller(),
-                defaults.coordinator(),
-                defaults.broker())));
+    return startCluster(new ClusterPlan(3, brokerCount, 0, 1, 1, defaults.withRaft(limited)));
   }
 
   void waitUntilReplicated() {
@@ -204,6 +178,24 @@ final class Scenario {
     simulation.setInterceptor(
         (source, target, message) ->
             message instanceof OpenTunnel ? SimulatedNetwork.Interceptor.DROP : 0);
+  }
+
+  /** Restarts {@code node} with another value of the setting {@code controllers}. */
+  void restartController(SimulatedNode node, List<Controller> controllers) {
+    NodeConfig config = node.config;
+    node.killProcess();
+    node.config =
+        new NodeConfig(
+            config.nodeId(),
+            config.roles(),
+            controllers,
+            config.listener(),
+            config.advertisedListener(),
+            config.rack(),
+            config.shardCount(),
+            config.timing());
+    node.startProcess();
+    runFor(Duration.ofSeconds(3));
   }
 
   void deposeLeaders() {

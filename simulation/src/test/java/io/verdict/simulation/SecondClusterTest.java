@@ -55,13 +55,7 @@ class SecondClusterTest {
 
   @Test
   void closesNoCommittedKeyWhileEveryBrokerIsDown() {
-    OutcomeClients clients = new OutcomeClients(scenario);
-    clients.createTopic();
-    clients.commitNewKey(clients.openProducer(null), "order");
-    clients.killProcess();
-    scenario.cluster.brokers.forEach(SimulatedNode::killProcess);
-    startEmptyControllers();
-    scenario.runFor(Duration.ofSeconds(5));
+    commitKeyAndReplaceControllersWithoutBrokers();
 
     var state =
         new Resolver(scenario.context, scenario.cluster, "operator")
@@ -76,13 +70,7 @@ class SecondClusterTest {
 
   @Test
   void commitsNoKeyAgainWhileEveryBrokerIsDown() {
-    OutcomeClients clients = new OutcomeClients(scenario);
-    clients.createTopic();
-    clients.commitNewKey(clients.openProducer(null), "order");
-    clients.killProcess();
-    scenario.cluster.brokers.forEach(SimulatedNode::killProcess);
-    startEmptyControllers();
-    scenario.runFor(Duration.ofSeconds(5));
+    commitKeyAndReplaceControllersWithoutBrokers();
 
     OutcomeClients laterClients = new OutcomeClients(scenario);
     var producer = laterClients.openProducer(null);
@@ -90,6 +78,16 @@ class SecondClusterTest {
         laterClients.waitFor(producer.commitTransactionAsync(producer.beginTransaction("order")));
 
     assertThat(outcome).isInstanceOf(Unknown.class);
+  }
+
+  private void commitKeyAndReplaceControllersWithoutBrokers() {
+    OutcomeClients clients = new OutcomeClients(scenario);
+    clients.createTopic();
+    clients.commitNewKey(clients.openProducer(null), "order");
+    clients.killProcess();
+    scenario.cluster.brokers.forEach(SimulatedNode::killProcess);
+    startEmptyControllers();
+    scenario.runFor(Duration.ofSeconds(5));
   }
 
   private void startEmptyControllers() {

@@ -62,9 +62,8 @@ class SequenceBudgetTest {
 
   private static Scenario startCluster() {
     MemoryConfig memory = MemoryConfig.DEFAULT.withLimit(MemoryUse.SEQUENCES, 1);
-    return Scenario.startCluster(
-        new ClusterPlan(
-            3, 3, 0, 3, 1, ClusterPlan.createDefault(3, 3, 1).components().withMemory(memory)));
+    ClusterPlan plan = ClusterPlan.createDefault(3, 3, 1);
+    return Scenario.startCluster(plan.withComponents(plan.components().withMemory(memory)));
   }
 
   private Outcome commitRecords(String... topics) {

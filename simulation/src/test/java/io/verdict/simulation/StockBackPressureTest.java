@@ -70,15 +70,10 @@ class StockBackPressureTest {
   }
 
   private void startCluster(MemoryConfig memory) {
-    ComponentConfigs defaults = ComponentConfigs.DEFAULT;
     ComponentConfigs components =
-        new ComponentConfigs(
-            StorageConfig.createForHeap(memory.heapBytes()),
-            defaults.raft(),
-            defaults.controller(),
-            defaults.coordinator(),
-            defaults.broker(),
-            memory);
+        ComponentConfigs.DEFAULT
+            .withStorage(StorageConfig.createForHeap(memory.heapBytes()))
+            .withMemory(memory);
     scenario = Scenario.startCluster(new ClusterPlan(1, 3, 0, 1, 1, components));
     new BlockingKafkaClient(scenario, /* isJava= */ true)
         .callNode(

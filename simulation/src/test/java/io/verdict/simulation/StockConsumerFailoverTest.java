@@ -77,18 +77,8 @@ class StockConsumerFailoverTest {
     scenario.network.setDelay(ofMillis(2), ofMillis(2));
     scenario.runFor(ofSeconds(2));
 
-    scenario
-        .cluster
-        .findLeader(scenario.cluster.getMetadata().getTopic(topic).groupIds()[0])
-        .killProcess();
-    scenario.startCheckout(
-        producer,
-        new CheckoutAttempt.Script(
-            Event.Api.TRANSACTION,
-            Event.Intent.COMMIT,
-            List.of(new CheckoutAttempt.Target(topic, 0)),
-            0,
-            Duration.ZERO));
+    killFirstLeader(topic);
+    startCommitToFirstPartition(producer, topic);
     scenario.runFor(ofMillis(80));
 
     // A consumer that bootstrapped from that broker loses two connections, and backs off by itself.
@@ -115,12 +105,23 @@ class StockConsumerFailoverTest {
     String topic = Topics.PERMANENT.get(0);
     SimulatedProducer producer = scenario.openProducer();
     scenario.network.setDelay(ofMillis(3), ofMillis(3));
+    killFirstLeader(topic);
+    scenario.runFor(ofMillis(150));
+
+    startCommitToFirstPartition(producer, topic);
+    scenario.runFor(ofMillis(150));
+
+    assertThat(recordCounts).containsOnly(PARTITION_COUNT + 1);
+  }
+
+  private void killFirstLeader(String topic) {
     scenario
         .cluster
         .findLeader(scenario.cluster.getMetadata().getTopic(topic).groupIds()[0])
         .killProcess();
-    scenario.runFor(ofMillis(150));
+  }
 
+  private void startCommitToFirstPartition(SimulatedProducer producer, String topic) {
     scenario.startCheckout(
         producer,
         new CheckoutAttempt.Script(
@@ -129,9 +130,6 @@ class StockConsumerFailoverTest {
             List.of(new CheckoutAttempt.Target(topic, 0)),
             0,
             Duration.ZERO));
-    scenario.runFor(ofMillis(150));
-
-    assertThat(recordCounts).containsOnly(PARTITION_COUNT + 1);
   }
 
   /** Writes one record to each partition after {@code delay}, which every consumer must get. */

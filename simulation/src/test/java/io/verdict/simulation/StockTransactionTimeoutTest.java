@@ -1,5 +1,6 @@
 package io.verdict.simulation;
 
+import static io.verdict.simulation.BlockingKafkaClient.createFirstProduce;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,11 +9,9 @@ import io.verdict.protocol.metadata.AdminOperation;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -240,13 +239,7 @@ class StockTransactionTimeoutTest {
   }
 
   private ProduceRequestData createProduce(TopicPartition partition) {
-    MemoryRecords records =
-        MemoryRecords.withTransactionalRecords(
-            Compression.NONE,
-            producer.producerId(),
-            producer.producerEpoch(),
-            0,
-            new SimpleRecord(Topics.createValue(0, 0, 0)));
-    return KafkaRequests.createProduce(TRANSACTIONAL_ID, partition, records);
+    return createFirstProduce(
+        TRANSACTIONAL_ID, producer, partition, new SimpleRecord(Topics.createValue(0, 0, 0)));
   }
 }

@@ -1,15 +1,14 @@
 package io.verdict.simulation;
 
+import static io.verdict.simulation.BlockingKafkaClient.createFirstProduce;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.metadata.AdminOperation;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
@@ -21,15 +20,11 @@ class TopicDeletionTest {
     InitProducerIdResponseData producer = client.initializeProducer("id");
     for (String topic : Topics.PERMANENT) {
       TopicPartition partition = new TopicPartition(topic, 0);
-      MemoryRecords records =
-          MemoryRecords.withTransactionalRecords(
-              Compression.NONE,
-              producer.producerId(),
-              producer.producerEpoch(),
-              0,
-              new SimpleRecord(Topics.createValue(0, 0, 0)));
       assertThat(
-              client.callLeader(partition, KafkaRequests.createProduce("id", partition, records)))
+              client.callLeader(
+                  partition,
+                  createFirstProduce(
+                      "id", producer, partition, new SimpleRecord(Topics.createValue(0, 0, 0)))))
           .isEqualTo(Errors.NONE);
     }
 

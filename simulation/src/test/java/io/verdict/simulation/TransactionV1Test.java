@@ -50,22 +50,13 @@ class TransactionV1Test {
     assertThat(commitTransaction()).isEqualTo(Errors.NONE);
   }
 
-  @Test
-  void delayedCommitLeavesALaterTransactionOpen() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedCommitLeavesALaterTransactionOpen(boolean usesNewConnection) {
     writeRecord();
-    client.delayNextRequest(ApiKeys.END_TXN, DELAY);
-    assertThat(commitTransaction()).isEqualTo(Errors.NONE);
-    writeRecord();
-    scenario.runFor(DELAY);
-
-    assertThat(getPartition().getLastStableOffset()).isEqualTo(1);
-    assertThat(abortTransaction()).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
-  }
-
-  @Test
-  void delayedCommitOnANewConnectionLeavesALaterTransactionOpen() {
-    writeRecord();
-    client.connections.closeConnections();
+    if (usesNewConnection) {
+      client.connections.closeConnections();
+    }
     client.delayNextRequest(ApiKeys.END_TXN, DELAY);
     assertThat(commitTransaction()).isEqualTo(Errors.NONE);
     writeRecord();

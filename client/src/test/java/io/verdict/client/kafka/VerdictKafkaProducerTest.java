@@ -276,17 +276,8 @@ class VerdictKafkaProducerTest {
     }
   }
 
-  private static void waitUntilBlocked(
-      Future<?> call, CompletableFuture<?> blocker, int waiterCount) throws InterruptedException {
-    while (!call.isDone() && blocker.getNumberOfDependents() < waiterCount) {
-      Thread.sleep(1);
-    }
-  }
-
-  @Test
   @SuppressWarnings("unchecked")
-  void commitsTheRecordOfASendThatWaitsAtTheCommitCall() throws Exception {
-    CompletableFuture<Void> memoryReleased = new CompletableFuture<>();
+  private void blockSendsUntil(CompletableFuture<Void> memoryReleased, Runnable onAbort) {
     nativeProducer =
         (OutcomeProducer<byte[], byte[]>)
             Proxy.newProxyInstance(
@@ -296,8 +287,25 @@ class VerdictKafkaProducerTest {
                   if (method.getName().equals("sendRecord")) {
                     memoryReleased.get();
                   }
-                  return method.invoke(cluster, arguments);
+                  Object result = method.invoke(cluster, arguments);
+                  if (method.getName().equals("abortTransaction")) {
+                    onAbort.run();
+                  }
+                  return result;
                 });
+  }
+
+  private static void waitUntilBlocked(
+      Future<?> call, CompletableFuture<?> blocker, int waiterCount) throws InterruptedException {
+    while (!call.isDone() && blocker.getNumberOfDependents() < waiterCount) {
+      Thread.sleep(1);
+    }
+  }
+
+  @Test
+  void commitsTheRecordOfASendThatWaitsAtTheCommitCall() throws Exception {
+    CompletableFuture<Void> memoryReleased = new CompletableFuture<>();
+    blockSendsUntil(memoryReleased, /* onAbort= */ () -> {});
     try (var producer = beginTransaction(60_000)) {
       FutureTask<Future<RecordMetadata>> send = new FutureTask<>(() -> producer.send(RECORD));
       new Thread(send).start();
@@ -321,24 +329,9 @@ class VerdictKafkaProducerTest {
   @ExpectedToFail(
       value = "kafka-adapter-close-aborts-waiting-commit",
       withExceptions = AssertionError.class)
-  @SuppressWarnings("unchecked")
   void closeWaitsForACommitThatWaitsForASend() throws Exception {
     CompletableFuture<Void> memoryReleased = new CompletableFuture<>();
-    nativeProducer =
-        (OutcomeProducer<byte[], byte[]>)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {OutcomeProducer.class},
-                (proxy, method, arguments) -> {
-                  if (method.getName().equals("sendRecord")) {
-                    memoryReleased.get();
-                  }
-                  Object result = method.invoke(cluster, arguments);
-                  if (method.getName().equals("abortTransaction")) {
-                    memoryReleased.complete(null);
-                  }
-                  return result;
-                });
+    blockSendsUntil(memoryReleased, /* onAbort= */ () -> memoryReleased.complete(null));
     var producer = beginTransaction(60_000);
     FutureTask<Future<RecordMetadata>> send = new FutureTask<>(() -> producer.send(RECORD));
     new Thread(send).start();

@@ -2,8 +2,6 @@ package io.verdict.spring;
 
 import io.verdict.client.RefusedException;
 import io.verdict.client.VerdictException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;

@@ -42,6 +42,26 @@ public record ComponentConfigs(
     this(storage, raft, controller, coordinator, broker, MemoryConfig.DEFAULT);
   }
 
+  public ComponentConfigs withStorage(StorageConfig storage) {
+    return new ComponentConfigs(storage, raft, controller, coordinator, broker, memory);
+  }
+
+  public ComponentConfigs withRaft(RaftConfig raft) {
+    return new ComponentConfigs(storage, raft, controller, coordinator, broker, memory);
+  }
+
+  public ComponentConfigs withController(ControllerConfig controller) {
+    return new ComponentConfigs(storage, raft, controller, coordinator, broker, memory);
+  }
+
+  public ComponentConfigs withCoordinator(CoordinatorConfig coordinator) {
+    return new ComponentConfigs(storage, raft, controller, coordinator, broker, memory);
+  }
+
+  public ComponentConfigs withBroker(BrokerConfig broker) {
+    return new ComponentConfigs(storage, raft, controller, coordinator, broker, memory);
+  }
+
   public ComponentConfigs withMemory(MemoryConfig memory) {
     return new ComponentConfigs(storage, raft, controller, coordinator, broker, memory);
   }

@@ -1,9 +1,7 @@
 package io.verdict.server.coordinator;
 
-import com.google.common.io.MoreFiles;
 import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.log.GroupIds;
-import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.metadata.ClusterDescription.Controller;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.EventLoop;
@@ -15,7 +13,6 @@ import io.verdict.server.node.ComponentConfigs;
 import io.verdict.server.node.Node;
 import io.verdict.server.node.NodeConfig;
 import io.verdict.server.node.NodeEnvironment;
-import io.verdict.server.node.NodeLoop;
 import io.verdict.server.runtime.ThreadWorkerFactory;
 import io.verdict.server.wal.StorageConfig;
 import java.io.IOException;

@@ -1,7 +1,5 @@
 package io.verdict.server.coordinator.epoch;
 
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.Execution;
 import static io.verdict.server.coordinator.Decisions.assertAborted;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,6 +39,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 @Execution(ExecutionMode.CONCURRENT)
 class ProducerFencingTest extends CoordinatorFixture {

@@ -1,7 +1,5 @@
 package io.verdict.server.kafka.group;
 
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.Execution;
 import static io.verdict.server.kafka.group.GroupFixture.GROUP;
 import static io.verdict.server.kafka.group.GroupFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -40,6 +38,8 @@ import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssi
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -1,7 +1,5 @@
 package io.verdict.server.raft.core;
 
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.Execution;
 import static io.verdict.server.raft.core.RaftTestCluster.DROP_NOTHING;
 import static io.verdict.server.raft.core.RaftTestCluster.SHARD;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -18,6 +16,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
