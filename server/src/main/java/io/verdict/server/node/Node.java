@@ -47,7 +47,6 @@ import io.verdict.server.recovery.rollback.PositionStore;
 import io.verdict.server.recovery.rollback.RollbackDetector;
 import io.verdict.server.recovery.rollback.RollbackReporter;
 import io.verdict.server.runtime.LoopContext;
-import io.verdict.server.runtime.LoopMetrics;
 import io.verdict.server.runtime.LoopWatchdog;
 import io.verdict.server.runtime.MessageDispatcher;
 import io.verdict.server.runtime.NodeMemory;
@@ -305,16 +304,9 @@ public final class Node {
       dispatcher.setClientGuard(new MessageGuard(authorizer, cluster.getMetadata())::admitMessage);
     }
     LoopContext context =
-        new LoopContext(
-            identity,
-            loop,
-            loopIndex,
-            loops.size(),
-            dispatcher,
-            cluster,
-            authorizer,
-            new LoopMetrics(),
-            memory);
+        LoopContext.create(
+            identity, loop, loopIndex, loops.size(), dispatcher, cluster, authorizer, memory);
+
     context.load().startSampling();
     DiscoveryHandler.register(context);
     Gateway.startGateway(context, cluster, components.broker().minRelayBrokerCount());

@@ -19,7 +19,8 @@ public record LoopContext(
     NodeMemory memory,
     LoopLoad load,
     BackgroundQueue background) {
-  private LoopContext(
+  /** Creates the metrics, the load measurement and the background queue of {@code loop}. */
+  public static LoopContext create(
       NodeIdentity identity,
       EventLoop loop,
       int loopIndex,
@@ -27,10 +28,9 @@ public record LoopContext(
       MessageDispatcher dispatcher,
       ClusterView cluster,
       Authorizer authorizer,
-      LoopMetrics metrics,
-      NodeMemory memory,
-      LoopLoad load) {
-    this(
+      NodeMemory memory) {
+    LoopLoad load = new LoopLoad(loop);
+    return new LoopContext(
         identity,
         loop,
         loopIndex,
@@ -38,53 +38,10 @@ public record LoopContext(
         dispatcher,
         cluster,
         authorizer,
-        metrics,
+        new LoopMetrics(),
         memory,
         load,
         new BackgroundQueue(loop, load));
-  }
-
-  public LoopContext(
-      NodeIdentity identity,
-      EventLoop loop,
-      int loopIndex,
-      int loopCount,
-      MessageDispatcher dispatcher,
-      ClusterView cluster,
-      Authorizer authorizer,
-      LoopMetrics metrics,
-      NodeMemory memory) {
-    this(
-        identity,
-        loop,
-        loopIndex,
-        loopCount,
-        dispatcher,
-        cluster,
-        authorizer,
-        metrics,
-        memory,
-        new LoopLoad(loop));
-  }
-
-  /** Creates the context of a node that does not authenticate its clients. */
-  public LoopContext(
-      NodeIdentity identity,
-      EventLoop loop,
-      int loopIndex,
-      int loopCount,
-      MessageDispatcher dispatcher,
-      ClusterView cluster) {
-    this(
-        identity,
-        loop,
-        loopIndex,
-        loopCount,
-        dispatcher,
-        cluster,
-        Authorizer.UNRESTRICTED,
-        new LoopMetrics(),
-        new NodeMemory(MemoryConfig.DEFAULT));
   }
 
   public MemoryBudget getBudget(MemoryUse use) {

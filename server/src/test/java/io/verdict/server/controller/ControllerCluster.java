@@ -27,7 +27,10 @@ import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.StateMachine;
 import io.verdict.server.raft.core.RaftHost;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MemoryConfig;
 import io.verdict.server.runtime.MessageDispatcher;
+import io.verdict.server.runtime.NodeMemory;
+import io.verdict.server.security.Authorizer;
 import io.verdict.server.wal.NodeStorage;
 import io.verdict.server.wal.StorageConfig;
 import io.verdict.testkit.simulator.SimulatedDisk;
@@ -174,7 +177,15 @@ final class ControllerCluster {
     ClusterClient cluster =
         new ClusterClient(loop, DESCRIPTION, dispatcher, ClusterClient.Role.NODE);
     LoopContext context =
-        new LoopContext(identity, loop, loopIndex, LOOP_COUNT, dispatcher, cluster);
+        LoopContext.create(
+            identity,
+            loop,
+            loopIndex,
+            LOOP_COUNT,
+            dispatcher,
+            cluster,
+            Authorizer.UNRESTRICTED,
+            new NodeMemory(MemoryConfig.DEFAULT));
     RaftHost host = new RaftHost(context, store, (connection, position) -> {}, RaftConfig.DEFAULT);
     node.hosts[loopIndex] = host;
     DiscoveryHandler.register(context);

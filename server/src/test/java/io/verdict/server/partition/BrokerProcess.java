@@ -21,7 +21,6 @@ import io.verdict.protocol.timing.Timing;
 import io.verdict.server.raft.RaftConfig;
 import io.verdict.server.raft.core.RaftHost;
 import io.verdict.server.runtime.LoopContext;
-import io.verdict.server.runtime.LoopMetrics;
 import io.verdict.server.runtime.MemoryConfig;
 import io.verdict.server.runtime.MemoryUse;
 import io.verdict.server.runtime.MessageDispatcher;
@@ -167,16 +166,9 @@ public final class BrokerProcess {
       NodeStorage storage = NodeStorage.open(disk, process, process.getLoops(), storageConfig);
       storage.enableCheckpoints();
       LoopContext context =
-          new LoopContext(
-              getIdentity(),
-              loop,
-              0,
-              1,
-              dispatcher,
-              this,
-              Authorizer.UNRESTRICTED,
-              new LoopMetrics(),
-              memory);
+          LoopContext.create(
+              getIdentity(), loop, 0, 1, dispatcher, this, Authorizer.UNRESTRICTED, memory);
+
       dispatcher.addCloseListener((connection, reason) -> connections.values().remove(connection));
       loop.execute(
           () -> {

@@ -64,7 +64,7 @@ class ProducerFencingTest extends CoordinatorFixture {
   }
 
   @Test
-  void race5ConcurrentOpensGetDifferentEpochsAndTheLaterOneWins() {
+  void raceConcurrentOpensGetDifferentEpochsAndTheLaterOneWins() {
     Map<Integer, Long> producerIdsByEpoch = new HashMap<>();
     simulator
         .getNetwork()
@@ -95,7 +95,7 @@ class ProducerFencingTest extends CoordinatorFixture {
   }
 
   @Test
-  void race5EpochReachesEveryShardAlthoughItsOpenerAndItsLeaderDie() {
+  void raceEpochReachesEveryShardAlthoughItsOpenerAndItsLeaderDie() {
     ClientHost opener = cluster.startClient();
     ClientHost broker = cluster.startClient(ClusterClient.Role.NODE);
     ControllerHost homeLeader = cluster.waitForLeader(HOME_SHARD);

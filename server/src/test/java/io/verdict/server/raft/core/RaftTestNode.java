@@ -18,7 +18,10 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.timing.Timing;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MemoryConfig;
 import io.verdict.server.runtime.MessageDispatcher;
+import io.verdict.server.runtime.NodeMemory;
+import io.verdict.server.security.Authorizer;
 import io.verdict.testkit.simulator.SimulatedProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -66,7 +69,15 @@ final class RaftTestNode {
     store = new MemoryLogStore(cluster.simulator, getLoop(), disk, cluster.checker);
     host =
         new RaftHost(
-            new LoopContext(identity, getLoop(), 0, 1, dispatcher, pool),
+            LoopContext.create(
+                identity,
+                getLoop(),
+                0,
+                1,
+                dispatcher,
+                pool,
+                Authorizer.UNRESTRICTED,
+                new NodeMemory(MemoryConfig.DEFAULT)),
             store,
             (connection, position) ->
                 witnessedPositions.merge(connection.getPeer().node().nodeId(), position, Math::max),
