@@ -283,7 +283,8 @@ public final class ScriptedCluster implements ConnectionHandler {
           IntStream.range(0, hasQuorum ? SHARD_COUNT : 0)
               .mapToObj(shard -> new QuorumLease(shard, quorumAgeMillis, false, shardCreditMillis))
               .toList();
-      connection.send(new GatewayStatus(probe.requestNanos(), 0, evidence, grants, poolShareBytes));
+      connection.send(
+          new GatewayStatus(probe.requestNanos(), 0, evidence, grants, poolShareBytes, false));
     } else if (message instanceof CoordinatorMessage.OpenProducer open) {
       connection.send(openProducer(open));
     } else if (message instanceof BrokerMessage.Write write) {

@@ -34,6 +34,7 @@ public sealed interface GatewayMessage extends Message {
    * @param clientId names this connection in a {@link ReturnAddress}
    * @param grants those of the event loops that have reduced their credit
    * @param poolShareBytes the producer's credit beyond what its own throughput has earned
+   * @param hasScarceSlots whether the producer must open no further connection to a leader
    */
   @Tag(3)
   record GatewayStatus(
@@ -41,7 +42,8 @@ public sealed interface GatewayMessage extends Message {
       long clientId,
       List<QuorumLease> shards,
       @TaggedField(0) List<CreditGrant> grants,
-      @TaggedField(1) long poolShareBytes)
+      @TaggedField(1) long poolShareBytes,
+      @TaggedField(2) boolean hasScarceSlots)
       implements GatewayMessage {}
 
   /**

@@ -28,6 +28,11 @@ public interface Connection {
     return isOpen() && getPeer().wireVersion() >= wireVersion;
   }
 
+  /** Returns whether this node needs its remaining client connections for essential ones. */
+  default boolean hasScarceClientSlots() {
+    return false;
+  }
+
   /** Returns {@link Clock#getActiveNanos} at the time when bytes last arrived. */
   long getLastReceiveNanos();
 

@@ -152,6 +152,14 @@ public final class ClientLimits {
         : socketLimits.describeClientLimit();
   }
 
+  /**
+   * Returns whether a quarter of the client slots is used. The rest is for the clients of a failed
+   * node, and for the optional connections that producers open before they hear of this.
+   */
+  synchronized boolean hasScarceSlots() {
+    return clients.size() >= socketLimits.maxClientCount() / 4;
+  }
+
   /** Returns the limit on native and Kafka clients. */
   public int getMaxClientCount() {
     return socketLimits.maxClientCount();

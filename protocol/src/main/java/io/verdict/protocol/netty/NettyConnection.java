@@ -174,6 +174,11 @@ final class NettyConnection extends ByteToMessageDecoder
   }
 
   @Override
+  public boolean hasScarceClientSlots() {
+    return clientLimits != null && clientLimits.hasScarceSlots();
+  }
+
+  @Override
   public boolean isWritable() {
     return !closed && getUnsentBytes() <= TransportRules.HIGH_WATERMARK_BYTES;
   }

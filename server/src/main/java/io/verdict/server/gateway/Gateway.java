@@ -262,7 +262,8 @@ public final class Gateway implements ClusterView.Listener {
             producer.identity.clientId(),
             leases,
             cluster.getCreditGrants(),
-            credits.getShareBytes(producers.size())));
+            credits.getShareBytes(producers.size()),
+            producer.connection.hasScarceClientSlots()));
   }
 
   @Override

@@ -95,6 +95,7 @@ public final class GatewayClient implements GatewayPool.Owner {
   private long controllerRouteNanos = NEVER_CONFIRMED;
 
   private boolean[] diskFullFlags = {};
+  private boolean hasScarceSlots;
   private long unacknowledgedBytes;
   private long lastProbeNanos;
   private long nextComparisonNanos;
@@ -188,6 +189,14 @@ public final class GatewayClient implements GatewayPool.Owner {
   public int getLoopCount() {
     Connection gateway = pool.getActiveConnection();
     return gateway == null ? 1 : gateway.getPeer().loopCount();
+  }
+
+  /**
+   * Returns whether the gateway is short of client connections. A producer connects to all leaders
+   * or to none, so the other brokers are too.
+   */
+  boolean hasScarceSlots() {
+    return hasScarceSlots;
   }
 
   /** Returns the address and cause of the latest connection failure, for error messages. */
@@ -389,6 +398,7 @@ public final class GatewayClient implements GatewayPool.Owner {
         diskFullFlags[lease.shard()] = lease.diskFull();
       }
     }
+    hasScarceSlots = status.hasScarceSlots();
     listener.onGatewayStatus(status);
   }
 

@@ -75,7 +75,9 @@ public final class LeaderConnections {
       link.lastUseNanos = nowNanos;
       return link.connection;
     }
-    if (!opensConnections || (link != null && loop.getActiveNanos() < link.expiryNanos)) {
+    if (!opensConnections
+        || view.hasScarceSlots()
+        || (link != null && loop.getActiveNanos() < link.expiryNanos)) {
       return null;
     }
     if (link != null) {
