@@ -25,6 +25,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Consumer groups](decisions/consumer-groups.md)
 - [Leading the elected groups from controllers that serve well](decisions/controller-leadership.md)
 - [A shard's failover in six hops](decisions/shard-failover.md)
+- [A loaded shard returns late after a fault](decisions/deferred-shard-return.md)
 - [Credits](decisions/credits.md)
 - [Delayed and repeated requests](decisions/delayed-requests.md)
 - [Brokers get producer epochs in lists](decisions/epoch-lists.md)

@@ -46,7 +46,10 @@ class LoadSimulationTest {
       value = "refusals can outlast a stall by over 3 s, in about one seed of twenty",
       withExceptions = MissedCriterionException.class)
   void recoversFromAStallNearItsCapacity() {
-    checkPlan(createStallPlan(), Criterion.RECOVERY);
+    // Any change of the code selects other failing seeds. The first of these failed most recently.
+    for (long seed = 18; seed < 168; seed++) {
+      checkResult(LoadRunner.runPlan(createStallPlan(), seed), Criterion.RECOVERY);
+    }
   }
 
   /** Keeps detecting a collapse while the test above is expected to fail. */

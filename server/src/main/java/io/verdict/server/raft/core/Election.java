@@ -211,13 +211,14 @@ final class Election implements LeaderSelection {
     } else if (message instanceof HealthReport report) {
       health.handleReport(senderId, report);
     } else if (message instanceof Resign resign && resign.term() == replica.getTerm()) {
-      handleResign(resign);
+      handleResign(senderId, resign);
     }
   }
 
-  private void handleResign(Resign resign) {
+  private void handleResign(int senderId, Resign resign) {
     if (resign.successorId() == host.getNodeId() && isEligible()) {
       reason = "the leader handed over";
+      handoverPolicy.recordHandover(senderId);
       requestVotes(/* acceptsEntries= */ false);
     } else if (resign.successorId() == host.getNodeId()) {
       // Declining spares the other voters their election timeout.

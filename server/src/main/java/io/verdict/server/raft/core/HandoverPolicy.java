@@ -19,6 +19,18 @@ final class HandoverPolicy {
   /** A controller that keeps relapsing gets its group back after 8 times the rebalance delay. */
   private static final int MAX_RELAPSE_COUNT = 3;
 
+  /** A deferred return is this many rebalance delays later: 10 minutes by default. */
+  private static final int DEFERRAL_FACTOR = 20;
+
+  /** Below this utilization of the leader's event loop, a much slower successor keeps up too. */
+  private static final double LOW_UTILIZATION = 0.1;
+
+  /** From this utilization on, the leader's event loop is close to congestion. */
+  private static final double HIGH_UTILIZATION = 0.7;
+
+  /** The weight of one heartbeat round, which averages the utilization over about 5 s. */
+  private static final double UTILIZATION_WEIGHT = 0.01;
+
   private final RaftHost host;
   private final RaftReplica replica;
   private final ReplicaLog log;
@@ -42,6 +54,14 @@ final class HandoverPolicy {
 
   private int repeatedImpairmentCount;
 
+  /** The latest term that an unimpaired leader handed to this node, as in a planned restart. */
+  private long plannedTerm;
+
+  /** That of the event loop in {@link #sampledTerm}, since the rebalance delay ended. */
+  private double meanUtilization;
+
+  private long sampledTerm;
+
   HandoverPolicy(RaftHost host, RaftReplica replica, GroupHealth health, ElectionTiming timing) {
     this.host = host;
     this.replica = replica;
@@ -53,6 +73,13 @@ final class HandoverPolicy {
   void onLeadershipStart() {
     successorId = NO_NODE;
     majorityContactNanos = host.getNowNanos() + timing.getCampaignTimeoutNanos();
+  }
+
+  /** Must be called before this node campaigns as the successor of {@code leaderId}. */
+  void recordHandover(int leaderId) {
+    if (health.isHealthyFor(leaderId, 0) && !health.isSlow(leaderId)) {
+      plannedTerm = replica.getTerm() + 1;
+    }
   }
 
   /** Runs on every replica, since the next leader decides on the preferred one's return. */
@@ -136,16 +163,39 @@ final class HandoverPolicy {
     if (getRank(host.getNodeId()) != 0
         && membership.rejoiningNodeIds().isEmpty()
         && nowNanos - leader.getStartNanos() >= delayNanos) {
+      sampleUtilization();
       startHandover(
           leader,
           follower ->
               getRank(follower.getNodeId()) == 0
                   && !health.isBusy(follower.getNodeId())
-                  && health.isHealthyFor(follower.getNodeId(), delayNanos)
+                  && health.isHealthyFor(
+                      follower.getNodeId(), delayNanos + getDeferralNanos(follower.getNodeId()))
                   && follower.getLink() != null
                   && nowNanos - follower.getLink().getHealthySinceNanos() >= delayNanos,
           "the preferred leader is healthy");
     }
+  }
+
+  private void sampleUtilization() {
+    double weight = sampledTerm == replica.getTerm() ? UTILIZATION_WEIGHT : 1;
+    meanUtilization += weight * (host.getLoad().getUtilization() - meanUtilization);
+    sampledTerm = replica.getTerm();
+  }
+
+  /**
+   * A follower's health does not show that it can carry a leader's load, and one slow shard delays
+   * all readers. So after a fault, a loaded group stays with a leader that has spare capacity. See
+   * journal/decisions/deferred-shard-return.md.
+   */
+  private long getDeferralNanos(int preferredId) {
+    boolean isDeferred =
+        replica.getTerm() != plannedTerm
+            && health.getPriority(preferredId) == host.getLeaderPriority()
+            && meanUtilization >= LOW_UTILIZATION
+            && meanUtilization < HIGH_UTILIZATION
+            && !host.leadsOverTwiceItsShare();
+    return isDeferred ? DEFERRAL_FACTOR * host.getConfig().rebalanceDelayNanos() : 0;
   }
 
   /** Hands over to {@code nodeId}, or to the best follower if -1, provided that it is caught up. */

@@ -1,7 +1,9 @@
 package io.verdict.server.raft.core;
 
+import static java.math.RoundingMode.CEILING;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.IntMath;
 import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.ReplicaId;
@@ -15,6 +17,7 @@ import io.verdict.protocol.message.RaftMessage.Heartbeat;
 import io.verdict.protocol.message.RaftMessage.HeartbeatResponse;
 import io.verdict.protocol.message.RaftMessage.ReplicaMissing;
 import io.verdict.protocol.message.RaftMessage.RetainLog;
+import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
@@ -48,6 +51,7 @@ import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -282,6 +286,19 @@ public final class RaftHost implements ReplicaHost, HealthContext {
       }
     }
     return groups;
+  }
+
+  /** Returns whether all loops of this node lead over twice its even share of the shards. */
+  boolean leadsOverTwiceItsShare() {
+    ClusterDescription description = requireNonNull(context.cluster().getDescription());
+    long ledCount =
+        IntStream.range(0, description.shardCount())
+            .map(shard -> context.cluster().getLeaderId(GroupIds.getShardGroupId(shard)))
+            .filter(leaderId -> leaderId == getNodeId())
+            .count();
+    int shareCount =
+        IntMath.divide(description.shardCount(), description.controllers().size(), CEILING);
+    return ledCount > 2L * shareCount;
   }
 
   /** Returns the most committed entries that a reachable follower of this loop's leaders lacks. */

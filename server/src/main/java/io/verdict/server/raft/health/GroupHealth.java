@@ -147,7 +147,8 @@ public final class GroupHealth {
         .getRank(nodeId, replica.getGroupId(), this::getPriority);
   }
 
-  private int getPriority(int nodeId) {
+  /** Returns a higher number for a node in a more preferred rack. */
+  public int getPriority(int nodeId) {
     NodeState node = nodes.get(nodeId);
     return node == null ? 0 : node.leaderPriority;
   }
