@@ -269,7 +269,10 @@ record LocalCluster(List<LocalNode> nodes) {
                 "-Dio.netty.leakDetection.level=disabled",
                 "-Dverdict.log.level=INFO"));
     options.addAll(CompilerOptions.listOptions());
-    options.addAll(processorCount > 1 ? DEDICATED_PROCESSOR_OPTIONS : SHARED_PROCESSOR_OPTIONS);
+    // The serial collector needs less CPU, but its full collections outlast the suspicion timeout.
+    boolean hasOwnProcessor =
+        processorCount > 1 || layout.getNodeCount() <= Runtime.getRuntime().availableProcessors();
+    options.addAll(hasOwnProcessor ? DEDICATED_PROCESSOR_OPTIONS : SHARED_PROCESSOR_OPTIONS);
     return options;
   }
 }

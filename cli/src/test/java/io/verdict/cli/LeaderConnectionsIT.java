@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -28,8 +27,8 @@ class LeaderConnectionsIT {
   /** Each broker gets about 50 gateway connections, and could get 75 direct ones. */
   private static final int PRODUCER_COUNT = 75;
 
-  /** Enough writes at once that a producer connects to the leaders. */
-  private static final int COMMITS_PER_PRODUCER = 20;
+  /** A transaction that writes to all of them makes its producer connect to the leaders. */
+  private static final int PARTITION_COUNT = 60;
 
   @Test
   void consumerConnectsBesideMoreBusyProducersThanTheLimitAllowsDirectly() throws IOException {
@@ -38,7 +37,7 @@ class LeaderConnectionsIT {
     try (TestCluster cluster = TestCluster.startCluster(1, BROKER_COUNT, settings);
         Closer resources = Closer.create()) {
       try (VerdictAdmin admin = cluster.openAdmin()) {
-        admin.performOperation(new AdminOperation.CreateTopic(TOPIC, BROKER_COUNT, 3, Map.of()));
+        admin.performOperation(new AdminOperation.CreateTopic(TOPIC, PARTITION_COUNT, 3, Map.of()));
       }
       List<VerdictProducer<String, String>> producers = new ArrayList<>();
       for (int index = 0; index < PRODUCER_COUNT; index++) {
@@ -50,7 +49,7 @@ class LeaderConnectionsIT {
       }
       // The newest producers have the most recent status of their gateways.
       for (VerdictProducer<String, String> producer : Lists.reverse(producers)) {
-        commitBurst(producer, "producer-" + producers.indexOf(producer));
+        commitToAllPartitions(producer, "producer-" + producers.indexOf(producer));
       }
 
       CommandResult result =
@@ -58,19 +57,15 @@ class LeaderConnectionsIT {
 
       assertThat(result.output().lines().count())
           .as(result.error())
-          .isEqualTo(PRODUCER_COUNT * COMMITS_PER_PRODUCER * BROKER_COUNT);
+          .isEqualTo(PRODUCER_COUNT * PARTITION_COUNT);
     }
   }
 
-  private static void commitBurst(VerdictProducer<String, String> producer, String keyPrefix) {
+  private static void commitToAllPartitions(VerdictProducer<String, String> producer, String key) {
     List<ProducerRecord<String, String>> records =
-        IntStream.range(0, BROKER_COUNT)
+        IntStream.range(0, PARTITION_COUNT)
             .mapToObj(partition -> new ProducerRecord<>(TOPIC, partition, "key", "value"))
             .toList();
-    var outcomes =
-        IntStream.range(0, COMMITS_PER_PRODUCER)
-            .mapToObj(index -> producer.commitRecordsAsync(keyPrefix + "-" + index, records))
-            .toList();
-    assertThat(outcomes).map(CompletableFuture::join).hasOnlyElementsOfType(Committed.class);
+    assertThat(producer.commitRecords(key, records)).isInstanceOf(Committed.class);
   }
 }
