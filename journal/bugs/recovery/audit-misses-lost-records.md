@@ -31,4 +31,19 @@ A fix needs each commit's partitions in the state log and its store, and an offs
 | Exit with 4 for each partition that a recovery continued | This avoids the 0, but names no transaction and only repeats the list of `verdict recover`. It also follows a recovery that lost nothing, and lasts as long as the log entry, which can be forever. No message reports that entry, and the offset gap that clients see also follows a complete restore. |
 - **Since [offline recovery](../../decisions/offline-recovery.md):** a recovered partition has a `MarkRecovery` entry, and the audit lists it as not verified and exits with 4 (`RecoveryIT`). It still cannot name the transactions.
 - **Since cluster version 4,** `CommitBatch` lists each commit's partitions and offsets, so the argument above no longer holds within a shard's retention. The audit does not use
-  those lists yet. `RecoveryIT.auditReportsACommitWhoseRecordsARecoveryLost` is the restored expected failure.
+  those lists yet. `RecoveryIT.auditReportsACommitWhoseRecordsARecoveryLost` was the restored expected failure.
+
+## The fix
+
+The audit now reads the shards' commits (`ReadCommits`) if a partition was recovered, and names those of which that partition has neither a write nor a marker (`RecoveryAudit`). It exits with 1.
+
+| Problem | Solution | Rejected |
+|---|---|---|
+| Retention also deletes a write and its marker | A commit counts only after a *predecessor*: a commit of the same shard whose write the partition retains. Every later commit's marker follows that write. A log that starts at index 1 needs none | The commit's offset, which stock transactions lack; its time, which is another node's |
+| A partition can have billions of transactions | The audit keeps only the first candidates after the predecessor, a million in all, and then reads the partition again | A set of all its transactions |
+| A commit can lose only its later batches | The audit lists each commit whose marker follows the recovery, without counting a disagreement | The log has one offset per partition, and no batch count |
+
+A recovered partition still counts as not verified. The audit cannot name a commit that predates cluster version 4, that its shard no longer retains, or that has no predecessor in a shortened log.
+A partition that lost all replicas has a new group id, and `verdict recover` lists it as a whole.
+
+Tests: `RecoveryAuditTest` and `RecoveryIT.auditReportsACommitWhoseRecordsARecoveryLost`. The latter absorbed `auditDoesNotVerifyAPartitionThatLostRecords`, which had the same setup and expected exit code 4.

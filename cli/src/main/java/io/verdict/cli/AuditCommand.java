@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
     exitCodeListHeading = "Exit codes:%n",
     exitCodeList = {
       "0:every replica agrees with the state log",
-      "1:a disagreement, or an error",
+      "1:a disagreement, a commit whose records a recovery lost, or an error",
       "2:invalid arguments",
       "4:none was found, but the state log has lost an outcome, a replica could not be read, a partition was recovered or has no leader, or a topic may not be described"
     })
@@ -70,6 +70,12 @@ final class AuditCommand implements Callable<Integer> {
         }
       }
       runAudits(audits);
+      new RecoveryAudit(
+              new RecoveryAudit.ClusterSource(new ToolRequests(admin)),
+              cluster.clusterId(),
+              cluster.shardLeaders().size(),
+              report)
+          .auditPartitions(report.listRecoveredLeaders());
       report.addLeaderlessPartitions(replicas);
     }
     output.printReport(report, report::formatText);

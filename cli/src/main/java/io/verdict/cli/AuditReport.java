@@ -19,11 +19,15 @@ final class AuditReport {
   private long replicaCount;
   private long markerCount;
   private long disagreementCount;
+  private long lostCommitCount;
+  private long interruptedCommitCount;
   private long lostOutcomeCount;
   private long unreadReplicaCount;
   private long unverifiedPartitionCount;
   private int hiddenPartitionCount;
   private final List<Disagreement> disagreements = new ArrayList<>();
+  private final List<LostCommit> lostCommits = new ArrayList<>();
+  private final List<InterruptedCommit> interruptedCommits = new ArrayList<>();
   private final List<LostOutcome> lostOutcomes = new ArrayList<>();
   private final transient Map<String, State> lostMarkersByHandle = new HashMap<>();
   private final List<UnreadReplica> unreadReplicas = new ArrayList<>();
@@ -31,6 +35,7 @@ final class AuditReport {
   private final List<UnverifiedPartition> unverifiedPartitions = new ArrayList<>();
   private final transient Set<UnverifiedPartition> reportedPartitions = new HashSet<>();
   private final transient Set<Integer> servedGroupIds = new HashSet<>();
+  private final transient List<Replica> recoveredLeaders = new ArrayList<>();
 
   /** A partition in which the audit cannot see every disagreement. */
   record UnverifiedPartition(String topic, int partition, String reason) {}
@@ -54,6 +59,12 @@ final class AuditReport {
   record Disagreement(
       Replica replica, long logIndex, String handle, State marker, String decision) {}
 
+  /** A commit that names a partition in which a recovery has lost all of its records. */
+  record LostCommit(String topic, int partition, String handle, String commitTime) {}
+
+  /** A commit that had no marker at a recovery, so its later batches may be lost. */
+  record InterruptedCommit(String topic, int partition, String handle) {}
+
   /** The first marker found of a transaction whose outcome the state log has lost. */
   record LostOutcome(Replica replica, long logIndex, String handle, State marker) {}
 
@@ -70,6 +81,20 @@ final class AuditReport {
   synchronized void addDisagreement(Disagreement disagreement) {
     if (disagreementCount++ < MAX_LISTED_COUNT) {
       disagreements.add(disagreement);
+    }
+  }
+
+  /** It counts as a disagreement too. */
+  synchronized void addLostCommit(LostCommit lost) {
+    disagreementCount++;
+    if (lostCommitCount++ < MAX_LISTED_COUNT) {
+      lostCommits.add(lost);
+    }
+  }
+
+  synchronized void addInterruptedCommit(InterruptedCommit interrupted) {
+    if (interruptedCommitCount++ < MAX_LISTED_COUNT) {
+      interruptedCommits.add(interrupted);
     }
   }
 
@@ -104,8 +129,14 @@ final class AuditReport {
     }
   }
 
-  synchronized void recordServingLeader(Replica replica) {
-    servedGroupIds.add(replica.groupId());
+  synchronized void recordServingLeader(Replica replica, boolean isRecovered) {
+    if (servedGroupIds.add(replica.groupId()) && isRecovered) {
+      recoveredLeaders.add(replica);
+    }
+  }
+
+  synchronized List<Replica> listRecoveredLeaders() {
+    return List.copyOf(recoveredLeaders);
   }
 
   /** Only a leader has every committed entry, and can be said to lack a marker. */
@@ -142,6 +173,16 @@ final class AuditReport {
                   found.handle(),
                   found.marker(),
                   found.decision()));
+    }
+    for (LostCommit lost : lostCommits) {
+      text.append(
+          "%s partition %d: %s committed at %s, but a recovery lost its records there\n"
+              .formatted(lost.topic(), lost.partition(), lost.handle(), lost.commitTime()));
+    }
+    for (InterruptedCommit commit : interruptedCommits) {
+      text.append(
+          "%s partition %d: %s was open at a recovery and is COMMITTED, so it may lack its last records there\n"
+              .formatted(commit.topic(), commit.partition(), commit.handle()));
     }
     for (LostOutcome lost : lostOutcomes) {
       text.append(

@@ -39,6 +39,7 @@ final class ReplicaAudit {
   private final AuditReport report;
   private final Map<TransactionId, PartitionEvent> unmarkedWrites = new LinkedHashMap<>();
   private long nextIndex;
+  private boolean isRecovered;
 
   /** An event, and the state of its transaction in the state log, which may have lost it. */
   private record Comparison(PartitionEvent event, State decision, boolean isOutcomeLost) {}
@@ -69,7 +70,7 @@ final class ReplicaAudit {
       }
       // A follower may lag for any time, so only a serving leader can be said to lack a marker.
       if (page.isServing() && findMissingMarkers()) {
-        report.recordServingLeader(replica);
+        report.recordServingLeader(replica, isRecovered);
       }
       report.countReplica();
     } catch (UnreadableReplicaException failure) {
@@ -85,9 +86,10 @@ final class ReplicaAudit {
     }
     nextIndex = page.nextIndex();
     for (long index : page.recoveryIndexes()) {
+      isRecovered = true;
       report.addUnverifiedPartition(
           replica,
-          "a recovery continued it at log index %d, so committed transactions may have lost all their records there"
+          "a recovery continued it at log index %d, and the audit names only the lost commits that both logs still prove"
               .formatted(index));
     }
     List<PartitionEvent> markers = new ArrayList<>();

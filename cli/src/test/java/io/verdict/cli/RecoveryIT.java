@@ -2,7 +2,6 @@ package io.verdict.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.common.io.MoreFiles;
 import io.verdict.cli.TestCluster.CommandResult;
@@ -23,8 +22,6 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Both forms of the runbook of {@code verdict recover}, on real processes. */
 class RecoveryIT {
@@ -92,9 +89,10 @@ class RecoveryIT {
   }
 
   @Test
-  void auditDoesNotVerifyAPartitionThatLostRecords() throws Exception {
+  void auditReportsACommitWhoseRecordsARecoveryLost() throws Exception {
     try (TestCluster cluster = TestCluster.startCluster(1, 3)) {
       cluster.runClientCommand("topic", "create", "orders", "--partitions", "1");
+      assertThat(commitKey(cluster, "kept").exitCode()).isZero();
       waitUntilHealthy(cluster);
       cluster.processes().getNode(4).killProcess();
       await().atMost(Duration.ofMinutes(2)).until(() -> commitKey(cluster, "lost").exitCode() == 0);
@@ -117,39 +115,17 @@ class RecoveryIT {
       cluster.processes().startCluster();
       waitUntilHealthy(cluster);
 
-      assertThat(commitKey(cluster, "lost").output()).contains("duplicate: true");
-      assertThat(readRecords(cluster)).isEmpty();
+      String duplicate = commitKey(cluster, "lost").output();
+      assertThat(duplicate).contains("duplicate: true");
+      assertThat(commitKey(cluster, "later").exitCode()).isZero();
+      assertThat(readRecords(cluster)).contains("kept").doesNotContain("lost");
       CommandResult audit = cluster.runClientCommand("audit");
       assertThat(audit.output())
           .contains("orders partition 0 is not verified: a recovery continued it");
-      assertThat(audit.exitCode()).isEqualTo(ExitCode.UNKNOWN);
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "audit-misses-lost-records: the audit ignores the partitions of a logged commit",
-      withExceptions = MultipleFailuresError.class)
-  void auditReportsACommitWhoseRecordsARecoveryLost() throws Exception {
-    try (TestCluster cluster = TestCluster.startCluster(1, 3)) {
-      cluster.runClientCommand("topic", "create", "orders", "--partitions", "1");
-      waitUntilHealthy(cluster);
-      cluster.processes().getNode(4).killProcess();
-      await().atMost(Duration.ofMinutes(2)).until(() -> commitKey(cluster, "lost").exitCode() == 0);
-      cluster.processes().killCluster();
-      deleteDisks(cluster, List.of(2, 3));
-      CommandResult recovery =
-          recoverLocally(cluster, List.of(1, 4), "--exclude-node", "2,3", "--accept-data-loss");
-      assertThat(recovery.exitCode()).as("%s", recovery).isZero();
-      cluster.processes().startCluster();
-      waitUntilHealthy(cluster);
-      assertThat(commitKey(cluster, "lost").output()).contains("duplicate: true");
-      assertThat(readRecords(cluster)).isEmpty();
-
-      CommandResult audit = cluster.runClientCommand("audit");
-
-      // Only this assertion throws the expected exception type, so a failed setup fails the test.
-      assertAll(() -> assertThat(audit.exitCode()).as(audit.output()).isEqualTo(ExitCode.ERROR));
+      assertThat(audit.output().lines().filter(line -> line.contains("lost its records")))
+          .singleElement()
+          .satisfies(line -> assertThat(duplicate).contains("handle: " + line.split(" ", -1)[3]));
+      assertThat(audit.exitCode()).isEqualTo(ExitCode.ERROR);
     }
   }
 

@@ -104,6 +104,15 @@ public record ToolRequests(VerdictAdmin admin) {
         () -> admin.startCall((calls, call) -> calls.readDecisions(call, shard, copy)));
   }
 
+  /**
+   * One step of {@code verdict audit}: returns a page of the commits in the log of {@code shard}.
+   * It needs READ on the cluster, and cluster version 4.
+   */
+  public AuditMessage.CommitPage readCommits(int shard, long firstIndex) {
+    return admin.awaitCall(
+        () -> admin.startCall((calls, call) -> calls.readCommits(call, shard, firstIndex)));
+  }
+
   /** Asks one node what it observes. */
   public CompletableFuture<NodeHealth> getNodeHealth(int nodeId) {
     return admin.startCall((calls, call) -> calls.getNodeHealth(call, nodeId));

@@ -121,6 +121,30 @@ public sealed interface AuditMessage extends Message {
     }
   }
 
+  /**
+   * Asks a shard's leader for the commits from {@code firstIndex}, or its oldest entry, on. It
+   * needs cluster version 4.
+   */
+  @Tag(9)
+  record ReadCommits(long requestId, int shard, long firstIndex) implements AuditMessage {}
+
+  /** Answers {@link ReadCommits} for the entries before {@code nextIndex}, in their order. */
+  @Tag(10)
+  record CommitPage(
+      long requestId,
+      ErrorCode error,
+      long nextIndex,
+      long appliedIndex,
+      List<CommitSummary> commits)
+      implements AuditMessage {
+    public static CommitPage createRefusal(ReadCommits request, ErrorCode error) {
+      return new CommitPage(request.requestId(), error, 0, 0, List.of());
+    }
+  }
+
+  /** A commit from before cluster version 4 has no time and no partitions. */
+  record CommitSummary(TransactionId transactionId, long wallClockMillis, int[] groupIds) {}
+
   /** A batch at its final offset, and a prefix of its records. */
   record FoundBatch(long baseOffset, int recordCount, List<FoundRecord> records) {}
 

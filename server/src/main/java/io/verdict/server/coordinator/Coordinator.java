@@ -7,7 +7,9 @@ import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.AuditMessage.CommitEntry;
+import io.verdict.protocol.message.AuditMessage.CommitPage;
 import io.verdict.protocol.message.AuditMessage.ReadCommit;
+import io.verdict.protocol.message.AuditMessage.ReadCommits;
 import io.verdict.protocol.message.AuditMessage.ReadDecisions;
 import io.verdict.protocol.message.BackupMessage.HoldShard;
 import io.verdict.protocol.message.BackupMessage.ReleaseShard;
@@ -228,6 +230,14 @@ public final class Coordinator {
                 message.transactionId().shard(),
                 leader -> leader.decisions().readCommit(connection, message),
                 error -> connection.send(CommitEntry.createEmpty(message, error))));
+    dispatcher.register(
+        ReadCommits.class,
+        (connection, message) ->
+            routeToLeader(
+                message.shard() >= 0 && message.shard() < shardCount,
+                message.shard(),
+                leader -> leader.decisions().readCommits(connection, message),
+                error -> connection.send(CommitPage.createRefusal(message, error))));
     dispatcher.register(
         GetTransactionOwner.class,
         (connection, message) ->

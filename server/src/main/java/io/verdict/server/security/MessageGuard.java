@@ -17,11 +17,13 @@ import static io.verdict.protocol.security.ResourceType.TRANSACTIONAL_ID;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.AuditMessage.CommitEntry;
+import io.verdict.protocol.message.AuditMessage.CommitPage;
 import io.verdict.protocol.message.AuditMessage.DecisionStates;
 import io.verdict.protocol.message.AuditMessage.FindRecords;
 import io.verdict.protocol.message.AuditMessage.FoundRecords;
 import io.verdict.protocol.message.AuditMessage.MarkerPage;
 import io.verdict.protocol.message.AuditMessage.ReadCommit;
+import io.verdict.protocol.message.AuditMessage.ReadCommits;
 import io.verdict.protocol.message.AuditMessage.ReadDecisions;
 import io.verdict.protocol.message.AuditMessage.ReadMarkers;
 import io.verdict.protocol.message.BackupMessage;
@@ -258,6 +260,10 @@ public final class MessageGuard {
         (principal, read) -> authorizeOnCluster(principal, READ),
         (read, error) ->
             new MarkerPage(read.requestId(), error, 0, 0, 0, false, List.of(), List.of()));
+    addRule(
+        ReadCommits.class,
+        (principal, read) -> authorizeOnCluster(principal, READ),
+        CommitPage::createRefusal);
     addRule(
         ReadDecisions.class,
         (principal, read) -> authorizeOnCluster(principal, READ),

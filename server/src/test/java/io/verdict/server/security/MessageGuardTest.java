@@ -50,6 +50,7 @@ class MessageGuardTest {
             "RunsConfirmed",
             "MarkerPage",
             "CommitEntry",
+            "CommitPage",
             "FoundRecords",
             "MetadataUpdate",
             "NodeStatus",

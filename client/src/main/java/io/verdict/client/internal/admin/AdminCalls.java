@@ -222,6 +222,16 @@ public final class AdminCalls {
         response -> call.complete((AuditMessage.MarkerPage) response));
   }
 
+  public void readCommits(Call<AuditMessage.CommitPage> call, int shard, long firstIndex) {
+    long requestId = session.createRequestId();
+    call.sendRequest(
+        requestId,
+        GroupIds.getShardGroupId(shard),
+        NodeIdentity.NO_NODE,
+        new AuditMessage.ReadCommits(requestId, shard, firstIndex),
+        response -> call.complete((AuditMessage.CommitPage) response));
+  }
+
   public void readDecisions(
       Call<AuditMessage.DecisionStates> call, int shard, List<TransactionId> ids) {
     long requestId = session.createRequestId();

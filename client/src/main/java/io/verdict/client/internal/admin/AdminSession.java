@@ -265,6 +265,8 @@ public final class AdminSession implements ConnectionHandler, ClusterView.Listen
       deliverResponse(states.requestId(), states.error(), message);
     } else if (message instanceof AuditMessage.CommitEntry entry) {
       deliverResponse(entry.requestId(), entry.error(), message);
+    } else if (message instanceof AuditMessage.CommitPage page) {
+      deliverResponse(page.requestId(), page.error(), message);
     } else if (message instanceof AuditMessage.FoundRecords found) {
       deliverResponse(found.requestId(), found.error(), message);
     } else if (message instanceof HealthMessage.GroupStates states) {

@@ -3,19 +3,24 @@ package io.verdict.server.coordinator.decision;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.message.AuditMessage.CommitEntry;
+import io.verdict.protocol.message.AuditMessage.CommitPage;
+import io.verdict.protocol.message.AuditMessage.CommitSummary;
 import io.verdict.protocol.message.AuditMessage.DecisionStates;
 import io.verdict.protocol.message.AuditMessage.ReadCommit;
+import io.verdict.protocol.message.AuditMessage.ReadCommits;
 import io.verdict.protocol.message.AuditMessage.ReadDecisions;
 import io.verdict.protocol.message.AuditMessage.State;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.coordinator.format.LoggedCommit;
 import io.verdict.server.coordinator.format.ProducerEpoch;
 import io.verdict.server.coordinator.format.StateLogEntry;
 import io.verdict.server.coordinator.state.LeaderLog;
 import io.verdict.server.coordinator.state.ShardState;
 import io.verdict.server.coordinator.store.ShardStore;
 import io.verdict.server.raft.LogReader;
+import io.verdict.server.raft.LogReader.EntryRange;
 import io.verdict.server.raft.Replica;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class DecisionReader {
   /** Bounds the delay of the key lookups, which share the store's worker. */
   private static final int MAX_PENDING_REQUESTS = 16;
+
+  /** Bounds the time for which the event loop decodes commits. */
+  private static final int PAGE_BYTES = 64 << 10;
 
   private final ShardState state;
   private final ShardStore store;
@@ -78,12 +86,7 @@ public final class DecisionReader {
           range -> {
             pendingCount--;
             connection.send(
-                Stream.ofNullable(range)
-                    .flatMap(read -> read.entries().stream())
-                    .filter(entry -> entry.type() == LogEntry.Type.COMMAND)
-                    .flatMap(
-                        entry ->
-                            StateLogEntry.decodePayload(entry.payload()).listCommits().stream())
+                listCommits(Stream.ofNullable(range).flatMap(read -> read.entries().stream()))
                     .filter(commit -> commit.transactionId().equals(request.transactionId()))
                     .map(
                         commit ->
@@ -97,6 +100,55 @@ public final class DecisionReader {
                     .orElse(missing));
           });
     }
+  }
+
+  public void readCommits(Connection connection, ReadCommits request) {
+    LogReader reader = replica.getLogReader();
+    long firstIndex = Math.max(request.firstIndex(), reader.getBaseIndex() + 1);
+    if (firstIndex > replica.getAppliedIndex()) {
+      connection.send(createPage(request, new EntryRange(firstIndex, List.of())));
+    } else if (pendingCount >= MAX_PENDING_REQUESTS || !connection.isWritable()) {
+      connection.send(CommitPage.createRefusal(request, ErrorCode.OVERLOADED));
+    } else {
+      pendingCount++;
+      reader.readEntries(
+          firstIndex,
+          PAGE_BYTES,
+          range -> {
+            pendingCount--;
+            connection.send(
+                range == null
+                    ? CommitPage.createRefusal(request, ErrorCode.TIMED_OUT)
+                    : createPage(request, range));
+          });
+    }
+  }
+
+  private CommitPage createPage(ReadCommits request, EntryRange range) {
+    long appliedIndex = replica.getAppliedIndex();
+    long entryCount =
+        Math.max(0, Math.min(range.entries().size(), appliedIndex + 1 - range.firstIndex()));
+    List<CommitSummary> commits =
+        listCommits(range.entries().stream().limit(entryCount))
+            .map(
+                commit ->
+                    new CommitSummary(
+                        commit.transactionId(),
+                        commit.wallClockMillis(),
+                        commit.participantGroupIds()))
+            .toList();
+    return new CommitPage(
+        request.requestId(),
+        ErrorCode.NONE,
+        range.firstIndex() + entryCount,
+        appliedIndex,
+        commits);
+  }
+
+  private static Stream<LoggedCommit> listCommits(Stream<LogEntry> entries) {
+    return entries
+        .filter(entry -> entry.type() == LogEntry.Type.COMMAND)
+        .flatMap(entry -> StateLogEntry.decodePayload(entry.payload()).listCommits().stream());
   }
 
   private void reportStates(Connection connection, ReadDecisions request) {
