@@ -68,7 +68,7 @@ An independent reviewer repeated these attempts and added three, on paper. The a
 | Case | Test |
 |---|---|
 | Every node is rolled back | `BackupIT.restoredClusterKeepsTheBackupAndReportsTheLoss` restores a backup instead. |
-| A snapshot from the last second | `NodeIdentityTest.race11ControllerWithoutItsDataFormsNoMajorityWithALaggingOne` starts the node empty, but with an earlier commit. |
+| A snapshot from the last second | `NodeIdentityTest.raceControllerWithoutItsDataFormsNoMajorityWithALaggingOne` starts the node empty, but with an earlier commit. |
 | A recovered partition lacks committed records | `RecoveryIT.auditReportsACommitWhoseRecordsARecoveryLost` tests both reports. No test covers the reconciliation. |
 | A lost topic is created again | No test covers the remedy. |
 | A transactional id runs through a loss | `LossDeclarationTest.latestTransactionIsLostUntilItsIdOpensAgain` opens the id again, but does not commit with the new producer. |
