@@ -85,3 +85,42 @@ These bugs have no `Test:` line, so seeds catch them. The first failing seed was
 | `wal-frame-is-not-synced` | handles do not resolve after the power loss |
 | `write-passes-its-deferred-predecessor` | history: `FLUSH_ORDER` |
 | `write-passes-on-old-evidence` | history: `REAL_TIME_ORDER` |
+
+## Details of a seed
+
+Nodes have 1 to 3 event loops, and in half of the seeds one or two cores. In some seeds keys and idle producers expire within the run, and 30% replace and delete the keys of a compacted topic.
+The faults last until 30 transactions have committed. In 15% of the seeds they come one at a time and last 12 to 25 s.
+After them, a follower may lag by 1 s during a compaction pass, and must have no lag within another 25 s.
+The last client resolves every handle without a final answer, and a fifth of the others.
+
+### Kafka-protocol clients
+
+These clients are models of Kafka's own, and exchange real requests with the nodes' Kafka layer. The network
+holds up to 15% of the producers' and the admin client's requests for 1 to 12 s. The clients abandon a
+request after 1 to 4 s, so it can arrive after its repetition.
+
+| Client | What it does | Additional check |
+|---|---|---|
+| Idempotent producer | writes, repeats batches and reuses sequences | A repeated batch gets its original offset, and a reused sequence is refused. |
+| Transactional producer | commits, aborts, and starts its replacement | It is not fenced before its replacement starts. |
+| Consumer | fetches with sessions; asks for metadata only after an error | It gets no fatal error. |
+| Admin client, also native | recreates a topic; raises a setting and a committed offset | No delayed request undoes a later one. |
+
+### Partial failures
+
+In a partial failure, a node stays up but works badly. One of the following lasts for at least 15 s, on an otherwise idle cluster:
+
+- a failed link, one-way or both ways: between two nodes, a node and all others, or a node and the native clients;
+- a stalled event loop or worker;
+- a stalled kind of operation: file reads, writes, syncs or directory changes; store reads, writes or flushes;
+- a node that sends up to 3 s late, or runs each task up to 1 s late.
+
+| Operation during the failure | Limit |
+|---|---|
+| Open a producer; commit on all partitions, from a new and a running producer | 10 s each |
+| Resolve a handle and a key | 10 s |
+| Deliver a commit to a Kafka consumer; read the backlog with a new one, or, while a node is slow, advance it in each partition | 10 s each |
+| Initialize a Kafka producer and commit | 20 s |
+
+Kafka clients meet these limits with a request timeout of at most 4 s; the default of 30 s [can exceed them](../bugs/kafka-clients/consumer-waits-for-paused-broker.md). The simulation does not test a Kafka client
+that cannot reach a healthy leader, because Kafka's protocol has no other path.
