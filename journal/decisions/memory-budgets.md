@@ -127,3 +127,16 @@ The joining members of classic groups had a limit per coordinator that was outsi
 - A search for a deferred write holds the batch that it finds, which its `LocateWrite` is not charged for.
 - The replicas themselves and the metadata have only the count limits of `docs/limits.md`.
 - A reassignment, or a broker's removal, moves state without asking whether it fits.
+
+## The budgets of internal queues
+
+`docs/limits.md` lists the other budgets. Those marked \* share 3/8 of the heap with the ones that are marked there, and together keep 1/16 of the heap beyond the node's total.
+
+| Budget | What it holds | Share of the heap | Result beyond the budget |
+|---|---|---|---|
+| `PRODUCER_CHECKS`\* | 320 bytes per active producer and event loop | 1/16 | An idle producer is forgotten, or a new one gets `OVERLOADED`. |
+| `REMOTE_CLIENTS`\* | 160 bytes per producer and event loop that a gateway has connected | 1/32 | A new producer's requests are dropped, and resent. |
+| `FORWARDED_MESSAGES`\* | what a gateway cannot send yet | 1/16, and 16 MiB per connection | The message is dropped, and resent. |
+| `SENT_VOTES`\*, `SHARD_MESSAGES` | a broker's undecided votes, and its unsent votes and inquiries | 1/16, 1/32 | The message is dropped, and resent. |
+| `VOTE_TALLIES`\* | a controller's commits that lack a vote | 1/8 | The oldest is dropped, and resent. |
+| `QUERIES`, `INQUIRERS`\* | 512 bytes per other request to a shard, and per waiting partition | 1/16, 1/32; half of that for one shard | `OVERLOADED`; partitions ask again |
