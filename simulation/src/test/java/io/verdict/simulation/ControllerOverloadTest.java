@@ -3,6 +3,7 @@ package io.verdict.simulation;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.RaftMessage;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** One shard that gets more work than it can do. All time is simulated. */
 class ControllerOverloadTest {
@@ -153,12 +155,25 @@ class ControllerOverloadTest {
 
   @Test
   void answersABurstOfResolutionsFarAboveTheQueueLimitInTime() {
+    assertResolutionsInTime(startCluster(32), 8_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "resolution-burst: a shard answers at most one full queue per replication round",
+      withExceptions = MultipleFailuresError.class)
+  void answersABurstOfAThousandTimesTheQueueLimitInTime() {
     Scenario scenario = startCluster(32);
+
+    assertAll(() -> assertResolutionsInTime(scenario, 32_000));
+  }
+
+  private static void assertResolutionsInTime(Scenario scenario, int resolutionCount) {
     Resolver resolver = new Resolver(scenario.context, scenario.cluster, "resolver");
     scenario.network.setDelay(ofMillis(5), ofMillis(6));
 
     var resolutions =
-        IntStream.range(0, 8_000)
+        IntStream.range(0, resolutionCount)
             .mapToObj(index -> resolver.admin.resolveKeyAsync("key-" + index))
             .toList();
 

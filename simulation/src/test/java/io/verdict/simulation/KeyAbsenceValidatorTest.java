@@ -3,6 +3,7 @@ package io.verdict.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.within;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** What the public clients say about a key whose commit has expired. */
 class KeyAbsenceValidatorTest {
@@ -150,6 +152,25 @@ class KeyAbsenceValidatorTest {
 
     assertThat(clients.commitKey(clients.openProducer(null), "new", keyTime))
         .isInstanceOf(Committed.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "outage-ages-keys: a running controller does not log the length of a quorum loss",
+      withExceptions = MultipleFailuresError.class)
+  void keyCreatedAfterARestoreCommitsAfterAQuorumLoss() throws IOException {
+    startCluster(Duration.ofDays(1), Duration.ofHours(1));
+    ClusterCopy.createBackup(scenario, clients.getNow()).replaceDisks(scenario.cluster.nodes);
+    stopNodesFor(Duration.ZERO);
+    Instant keyTime = clients.getNow();
+
+    scenario.cluster.controllers.subList(0, 2).forEach(SimulatedNode::killProcess);
+    scenario.runFor(Duration.ofMinutes(1));
+    scenario.cluster.startNodes();
+    scenario.runFor(Duration.ofSeconds(20));
+    Outcome outcome = clients.commitKey(clients.openProducer(null), "new", keyTime);
+
+    assertAll(() -> assertThat(outcome).isInstanceOf(Committed.class));
   }
 
   private void stopNodesFor(Duration duration) {

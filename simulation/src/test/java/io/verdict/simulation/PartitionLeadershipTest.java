@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.BrokerMetadata;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Every checkout writes to every broker. All durations are simulated time. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -82,6 +85,16 @@ class PartitionLeadershipTest {
         () -> broker.getProcess().pauseFor(ofMillis(periodMillis * 9 / 10)));
     assertCalmAfterTwoSeconds();
     assertThat(countLeaderships(broker)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "load-is-not-failure: a slower CPU has the utilization of a higher load",
+      withExceptions = MultipleFailuresError.class)
+  void replacesBrokerWhoseCpuBecomesSlowerUnderAnUnchangedLoad() {
+    broker.getProcess().setMessageCost(BUSY_MESSAGE_COST);
+
+    assertAll(this::assertCalmAfterTwoSeconds);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.verdict.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.testkit.simulator.SimulatedSocket;
@@ -35,6 +36,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Commits offsets without waiting for the responses, as {@code commitAsync} does. */
 class PipelinedCommitTest implements SimulatedSocket.Handler {
@@ -380,6 +383,31 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     assertThat(fetchOffset(pipeline.client)).isEqualTo(2_000);
   }
 
+  /** The commits of another partition arrive faster than they are replicated. */
+  @Test
+  @ExpectedToFail(
+      value = "delayed-kafka-request: the send time's bound advances only on an idle connection",
+      withExceptions = MultipleFailuresError.class)
+  void javaCommitsSucceedOnAConnectionThatIsNeverIdle() {
+    Pipeline pipeline = new Pipeline(Sender.MEMBER, "apache-kafka-java");
+    OffsetCommitRequestData otherCommit = pipeline.commit.duplicate();
+    otherCommit.topics().get(0).setName(Topics.PERMANENT.get(1));
+    scenario.network.setDelay(Duration.ofMillis(5), Duration.ofMillis(5));
+
+    for (int offset = 1; offset <= 300; offset++) {
+      if (offset == 100) {
+        pipeline.runTransaction(offset);
+      }
+      otherCommit.topics().get(0).partitions().get(0).setCommittedOffset(offset);
+      sendRequest(pipeline.socket, otherCommit);
+      pipeline.sendCommit(offset);
+      scenario.runFor(Duration.ofMillis(2));
+    }
+    Errors lastError = awaitLastError();
+
+    assertAll(() -> assertThat(lastError).isEqualTo(Errors.NONE));
+  }
+
   /** Whether a consumer's commits, and its transactions, have a member id. */
   enum Sender {
     MEMBER,
@@ -387,7 +415,7 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     NON_MEMBER
   }
 
-  /** A librdkafka consumer and its transactional producer. */
+  /** A consumer, by default of librdkafka, and its transactional producer. */
   private final class Pipeline {
     private final BlockingKafkaClient client =
         new BlockingKafkaClient(scenario, /* isJava= */ true);
@@ -397,6 +425,10 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     private final SimulatedSocket socket;
 
     Pipeline(Sender sender) {
+      this(sender, "librdkafka");
+    }
+
+    Pipeline(Sender sender, String softwareName) {
       this.sender = sender;
       commitOffset(client);
       commit =
@@ -404,7 +436,7 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
               ? KafkaRequests.createOffsetCommit(GROUP_ID, 0)
               : createMemberCommit(client);
       producer = client.initializeProducer("id");
-      socket = connectToCoordinator("librdkafka");
+      socket = connectToCoordinator(softwareName);
     }
 
     void sendCommit(long offset) {

@@ -3,6 +3,7 @@ package io.verdict.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.ClusterLoss;
 import io.verdict.protocol.codec.Codec;
@@ -20,6 +21,7 @@ import io.verdict.server.recovery.plan.RecoveryPlan;
 import io.verdict.server.wal.LogEdit;
 import io.verdict.server.wal.OfflineLogEditor;
 import io.verdict.server.wal.OfflineLogReader;
+import io.verdict.testkit.simulator.SimulatedDisk;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,11 +30,16 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Interruptions of {@code verdict recover}, and mistakes of its operator. */
 class RecoveryProcedureTest {
+  private static final int LARGE_RECORD_COUNT = 150;
+
   private final Scenario scenario = Scenario.startCluster(3, 3, 1);
   private final SimulatedCluster cluster = scenario.cluster;
   private OutcomeClients clients = new OutcomeClients(scenario);
@@ -257,6 +264,48 @@ class RecoveryProcedureTest {
         .containsExactly(GroupIds.METADATA);
 
     assertRecovered();
+  }
+
+  @Test
+  void inspectionReadsNoEarlierRecordsWithoutOpenTransactions() throws IOException {
+    commitLargeRecords();
+
+    assertThat(countReadsOfInspection()).isLessThan(LARGE_RECORD_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the search for the outcomes of open transactions reads every retained entry",
+      withExceptions = MultipleFailuresError.class)
+  void inspectionReadsNoRecordsThatPrecedeAnOpenTransaction() throws IOException {
+    commitLargeRecords();
+    clients.flushTransaction(clients.openProducer(null));
+    scenario.runFor(Duration.ofSeconds(1));
+
+    long readCount = countReadsOfInspection();
+
+    assertAll(() -> assertThat(readCount).isLessThan(LARGE_RECORD_COUNT));
+  }
+
+  /** Each record takes a read of its own. */
+  private void commitLargeRecords() {
+    var producer = clients.openProducer(null);
+    var records = List.of(new ProducerRecord<String, String>("outcomes", "x".repeat(150_000)));
+    for (int index = 0; index < LARGE_RECORD_COUNT; index++) {
+      clients.waitFor(producer.commitRecordsAsync("large-" + index, records));
+    }
+    // A checkpoint moves them from the write-ahead log to the segments.
+    scenario.runFor(Duration.ofSeconds(40));
+  }
+
+  /** Returns the disk reads of one broker while the loss of the controllers is planned. */
+  private long countReadsOfInspection() throws IOException {
+    cluster.nodes.forEach(SimulatedNode::killProcess);
+    lostControllers.forEach(SimulatedNode::eraseDisk);
+    SimulatedDisk disk = cluster.brokers.get(0).disk;
+    long previousCount = disk.getReadCount();
+    recovery.createPlan();
+    return disk.getReadCount() - previousCount;
   }
 
   private void loseMajorities() {

@@ -3,6 +3,7 @@ package io.verdict.simulation;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.Committed;
 import io.verdict.client.Outcome;
@@ -13,7 +14,14 @@ import io.verdict.server.runtime.MemoryUse;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Native producers on brokers that have memory for one producer's sequences in one partition. */
 class SequenceBudgetTest {
@@ -58,6 +66,34 @@ class SequenceBudgetTest {
     scenario.waitUntil(ofMillis(500), retried::isDone);
     assertThat(retried.join()).isInstanceOf(Committed.class);
     assertThat(getEndOffset("audit")).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "sequence-state-exhausts-heap: a stock producer's state outlasts a full budget",
+      withExceptions = MultipleFailuresError.class)
+  void stockProducerWritesToANewPartitionOnceItsFormerOneIsIdle() {
+    BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    assertThat(sendFirstIdempotentBatch(client, "orders")).isEqualTo(Errors.NONE);
+    scenario.runFor(ofSeconds(30));
+
+    Errors error = sendFirstIdempotentBatch(client, "audit");
+
+    assertAll(() -> assertThat(error).isEqualTo(Errors.NONE));
+  }
+
+  private Errors sendFirstIdempotentBatch(BlockingKafkaClient client, String topic) {
+    MemoryRecords batch =
+        MemoryRecords.withIdempotentRecords(
+            Compression.NONE,
+            /* producerId= */ 5,
+            (short) 0,
+            0,
+            new SimpleRecord(Topics.createValue(0, 0, 0)));
+    int groupId = scenario.cluster.getMetadata().getTopic(topic).groupIds()[0];
+    return client.callNode(
+        scenario.cluster.findLeader(groupId),
+        KafkaRequests.createProduce(null, new TopicPartition(topic, 0), batch));
   }
 
   private static Scenario startCluster() {

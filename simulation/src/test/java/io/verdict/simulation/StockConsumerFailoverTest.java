@@ -3,16 +3,24 @@ package io.verdict.simulation;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.testkit.history.Event;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Kafka's Java consumers, with a request timeout of 30 s, leave silent brokers. */
 class StockConsumerFailoverTest {
@@ -51,6 +59,22 @@ class StockConsumerFailoverTest {
     rack.forEach(node -> scenario.network.isolateHost(node.getHost()));
 
     assertDeliveryAfter(ofMillis(600));
+  }
+
+  @Test
+  void listsNoBrokerOfARackThatFallsSilentInTurn() {
+    assertThat(listBrokersAfterFirstDemotion(rack)).doesNotContain(rack.get(1).getNodeId());
+  }
+
+  /** A consumer may send its next metadata request to any listed broker. */
+  @Test
+  @ExpectedToFail(
+      value = "consumer-asks-a-silent-zone: one responsive broker of the rack releases the answer",
+      withExceptions = MultipleFailuresError.class)
+  void listsNoBrokerOfAPartOfARackThatFallsSilentInTurn() {
+    List<Integer> brokerIds = listBrokersAfterFirstDemotion(rack.subList(0, 2));
+
+    assertAll(() -> assertThat(brokerIds).doesNotContain(rack.get(1).getNodeId()));
   }
 
   /** A range or a round-robin assignor gives each of three members such a share. */
@@ -112,6 +136,28 @@ class StockConsumerFailoverTest {
     scenario.runFor(ofMillis(150));
 
     assertThat(recordCounts).containsOnly(PARTITION_COUNT + 1);
+  }
+
+  /** Isolates the first of {@code silentNodes} 60 ms before the others. */
+  private List<Integer> listBrokersAfterFirstDemotion(List<SimulatedNode> silentNodes) {
+    SimulatedNode first = silentNodes.get(0);
+    SimulatedNode healthy = scenario.cluster.brokers.get(1);
+    var client = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    client.callNode(healthy, new MetadataRequestData());
+    scenario.network.isolateHost(first.getHost());
+    scenario.runFor(ofMillis(60));
+    silentNodes.forEach(node -> scenario.network.isolateHost(node.getHost()));
+    scenario.context.simulator.runUntil(
+        () -> !scenario.cluster.getMetadata().isInService(first.getNodeId()), ofSeconds(2));
+    scenario.runFor(ofMillis(5));
+
+    CompletableFuture<AbstractResponse> answer = new CompletableFuture<>();
+    client.connections.sendToNode(
+        healthy.getNodeId(),
+        new MetadataRequestData(),
+        (error, response) -> answer.complete(response));
+    scenario.waitUntil(ofSeconds(2), answer::isDone);
+    return ((MetadataResponse) answer.join()).brokers().stream().map(Node::id).toList();
   }
 
   private void killFirstLeader(String topic) {

@@ -4,6 +4,7 @@ import static io.verdict.spring.ListenerFixture.LISTENER_ID;
 import static io.verdict.spring.ListenerFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.MockVerdictProducer;
 import io.verdict.protocol.ErrorCode;
@@ -35,6 +36,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 import org.springframework.beans.factory.InitializingBean;
 import org.springframework.kafka.annotation.KafkaListener;
 import org.springframework.kafka.annotation.RetryableTopic;
@@ -168,14 +171,28 @@ class ListenerErrorHandlerTest {
   @Test
   void stopsIfTheDeadLetterTopicIsMissing() throws InterruptedException {
     configureForm(Form.SEEKING_HANDLER);
-    var rejection = new UnknownTopicOrPartitionException("Missing");
-    onRecovery =
-        () -> {
-          LatestSend.setCurrent(new LatestSend(() -> false, () -> rejection));
-          throw new IllegalStateException("The send failed");
-        };
+    onRecovery = ListenerErrorHandlerTest::failSendToMissingTopic;
     runListener(RecordListener.class, new IllegalStateException());
     assertStoppedAtSecondRecord();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without transactions, Spring's handler swallows the failure of its recoverer",
+      withExceptions = MultipleFailuresError.class)
+  void stopsWithoutTransactionsIfTheDeadLetterTopicIsMissing() throws InterruptedException {
+    configureForm(Form.PLAIN_SEEKING_HANDLER);
+    // Each redelivery sends its output, which replaces the recoverer's send as the latest one.
+    onFailure = () -> LatestSend.setCurrent(new LatestSend(() -> false, () -> null));
+    onRecovery = ListenerErrorHandlerTest::failSendToMissingTopic;
+    runListener(RecordListener.class, new IllegalStateException());
+    assertAll(() -> assertThat(fixture.getContainer().isRunning()).isFalse());
+  }
+
+  private static void failSendToMissingTopic() {
+    var rejection = new UnknownTopicOrPartitionException("Missing");
+    LatestSend.setCurrent(new LatestSend(() -> false, () -> rejection));
+    throw new IllegalStateException("The send failed");
   }
 
   @ParameterizedTest

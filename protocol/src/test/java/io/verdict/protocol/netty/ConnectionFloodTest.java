@@ -30,6 +30,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLSession;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two nodes with TLS, whose clients take all that they may. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -145,17 +147,8 @@ class ConnectionFloodTest {
 
   @Test
   void letsHandshakesBorrowHalfOfTheFreeClientSlots() {
-    List<EmbeddedChannel> handshakes = new ArrayList<>();
-    for (int count = 0; count < 200; count++) {
-      EmbeddedChannel channel = new EmbeddedChannel();
-      handshakes.add(channel);
-      new AcceptedSocket(limits, channel, channel.eventLoop()).beginHandshake(false);
-    }
-    for (EmbeddedChannel channel : handshakes) {
-      channel.runPendingTasks();
-      channel.advanceTimeBy(1, SECONDS);
-      channel.runPendingTasks();
-    }
+    List<EmbeddedChannel> handshakes = beginHandshakes(200, /* claimsToBeNode= */ false);
+    handshakes.forEach(ConnectionFloodTest::runEviction);
     int clientCount = 0;
     while (limits.admitClient(new EmbeddedChannel())) {
       clientCount++;
@@ -164,6 +157,42 @@ class ConnectionFloodTest {
     assertThat(handshakes).filteredOn(EmbeddedChannel::isOpen).hasSize(8 + 152 / 2);
     assertThat(clientCount).isEqualTo(152 / 2);
     assertThat(limits.canAcceptSocket()).isTrue();
+  }
+
+  @Test
+  void keepsANodesHandshakeThroughAFloodOfClientHandshakes() {
+    assertThat(isNodeHandshakeOpenDuringFlood(/* floodClaimsToBeNodes= */ false)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a handshake's claim to be a node is verified only at its end",
+      withExceptions = AssertionError.class)
+  void keepsANodesHandshakeThroughAFloodThatImitatesNodes() {
+    assertThat(isNodeHandshakeOpenDuringFlood(/* floodClaimsToBeNodes= */ true)).isTrue();
+  }
+
+  /** A node begins its handshake after 200 others, and 200 more follow before it can finish. */
+  private boolean isNodeHandshakeOpenDuringFlood(boolean floodClaimsToBeNodes) {
+    beginHandshakes(200, floodClaimsToBeNodes);
+    EmbeddedChannel node = beginHandshakes(1, /* claimsToBeNode= */ true).get(0);
+    beginHandshakes(200, floodClaimsToBeNodes);
+    runEviction(node);
+    return node.isOpen();
+  }
+
+  private List<EmbeddedChannel> beginHandshakes(int count, boolean claimsToBeNode) {
+    List<EmbeddedChannel> channels = Stream.generate(EmbeddedChannel::new).limit(count).toList();
+    for (EmbeddedChannel channel : channels) {
+      new AcceptedSocket(limits, channel, channel.eventLoop()).beginHandshake(claimsToBeNode);
+    }
+    return channels;
+  }
+
+  private static void runEviction(EmbeddedChannel channel) {
+    channel.runPendingTasks();
+    channel.advanceTimeBy(1, SECONDS);
+    channel.runPendingTasks();
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -14,6 +15,7 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MisdirectionDetectorTest {
   private final MisdirectionDetector detector = new MisdirectionDetector();
@@ -41,6 +43,19 @@ class MisdirectionDetectorTest {
         .isNegative();
   }
 
+  @Test
+  void detectsRefusalsOfASmallProduceRequest() {
+    assertThat(countRoundsUntilDetection(createProduceRefusal(10))).isEqualTo(30);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "reused-ip-address: Produce responses above 2 KiB are not sampled",
+      withExceptions = AssertionError.class)
+  void detectsRefusalsOfALargeProduceRequest() {
+    assertThat(countRoundsUntilDetection(createProduceRefusal(200))).isEqualTo(30);
+  }
+
   /** Sends {@code responses} every 100 ms for a minute. Returns -1 without a detection. */
   private int countRoundsUntilDetection(ApiMessage... responses) {
     return IntStream.range(0, 600).filter(round -> sendRound(responses)).findFirst().orElse(-1);
@@ -60,6 +75,21 @@ class MisdirectionDetectorTest {
               nowNanos);
     }
     return isDetected;
+  }
+
+  private static ProduceResponseData createProduceRefusal(int partitionCount) {
+    var topic = new ProduceResponseData.TopicProduceResponse().setName("orders");
+    for (int index = 0; index < partitionCount; index++) {
+      topic
+          .partitionResponses()
+          .add(
+              new ProduceResponseData.PartitionProduceResponse()
+                  .setIndex(index)
+                  .setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code()));
+    }
+    ProduceResponseData response = new ProduceResponseData();
+    response.responses().add(topic);
+    return response;
   }
 
   private static FetchResponseData createFetch(Errors... errors) {
