@@ -16,6 +16,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Claiming each record when its call starts](decisions/asynchronous-at-most-once-consumer.md)
 - [A consumer that charges once](decisions/at-most-once-consumer.md)
 - [Batched replication](decisions/batched-replication.md)
+- [The critical path of the CI](decisions/ci-critical-path.md)
 - [Isolating the client's libraries](decisions/client-isolation.md)
 - [Commits have priority over bulk work](decisions/commit-priority.md)
 - [Back pressure for Kafka's producers](decisions/stock-back-pressure.md)

@@ -14,3 +14,7 @@ The older rule, that the server's components are acyclic, treats each split comp
 `Transaction` had 21 package-private members that the producer's internals use, including `setOutcome`. Making them public would have let an application change an outcome, so the public class now wraps `TransactionState`.
 
 **What went wrong.** Renaming `calmLatency` changed the documented JSON field `calm_latency`. No test noticed; a benchmark script did, and that name is restored.
+
+**The cycles in release 0.4.** The subpackages of `partition` and of `raft` no longer depend on each other in a cycle, and `ArchitectureTest` enforces that.
+Its rule does not cover a component's root package, or the classes of one package. By `jdeps`, 27 classes of `partition` still form one cycle through `Partition`, `PartitionLeader` and `BrokerContext`,
+and so do 14 classes of `raft.core`. Before the split, those cycles had 24 and 23 classes.

@@ -8,3 +8,4 @@
 - **Rejected:** appointing the full survivor, which changes every failover. It would also be replaced before another replica votes.
 - **Cost:** a field in an unreleased message. If the copy takes over 60 s, the command must be repeated.
 - **Tests:** in `CompactedRecoveryTest`, `recoversFromASurvivorWhoseDiskIsStillFull`, `waitsForAnUnreachableSurvivorBesideAFullOne`, `recoversFromAFullSurvivorThatLacksChunks` and `recoversFromFullSurvivors`.
+- **Open:** a second full survivor stays a learner until it has space (`CompactedRecoveryTest.restoresTheVoteOfASecondFullSurvivor`, expected to fail).

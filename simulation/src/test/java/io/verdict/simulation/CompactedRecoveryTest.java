@@ -195,7 +195,7 @@ class CompactedRecoveryTest {
 
   @Test
   @ExpectedToFail(
-      value = "full-survivor-stays-learner: its promotion needs disk space",
+      value = "recover-fails-with-full-survivor: a learner's promotion needs disk space",
       withExceptions = MultipleFailuresError.class)
   void restoresTheVoteOfASecondFullSurvivor() throws IOException {
     List<SimulatedNode> hosts = createTopic(5, 1);

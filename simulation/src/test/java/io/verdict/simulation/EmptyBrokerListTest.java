@@ -63,7 +63,7 @@ class EmptyBrokerListTest {
   /** An admin client, unlike a consumer, sends nothing more. */
   @Test
   @ExpectedToFail(
-      value = "librdkafka-admin-hangs-after-group-call-without-brokers",
+      value = "librdkafka-admin-hangs-after-group-call-without-brokers: its connection stays open",
       withExceptions = AssertionError.class)
   void disconnectsLibrdkafkaThatStopsRequestingACoordinator() {
     stopBrokers();

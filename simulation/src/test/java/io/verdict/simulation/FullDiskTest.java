@@ -248,7 +248,7 @@ class FullDiskTest {
 
   @Test
   @ExpectedToFail(
-      value = "full-replica-blocks-drain-with-two-replicas",
+      value = "full-replica-blocks-drain-with-two-replicas: the targets would refuse writes",
       withExceptions = AssertionError.class)
   void drainWithTwoReplicasEndsWhileTheOtherReplicasDiskIsFull() {
     Scenario larger = startDrainBesideAFullReplica();

@@ -54,7 +54,7 @@ class ProducerLivenessTest {
 
   @Test
   @ExpectedToFail(
-      value = "rejoining-majority-aborts-live-transactions",
+      value = "rejoining-majority-aborts-live-transactions: the leader waits only 2 s for a ping",
       withExceptions = AssertionError.class)
   void commitsIfThePingsConnectionRecoversAfterThoseOfTheReplicas() {
     Transaction transaction = clients.flushTransaction(producer);
@@ -77,7 +77,7 @@ class ProducerLivenessTest {
 
   @Test
   @ExpectedToFail(
-      value = "The first change of gateway sends the record again",
+      value = "slow-uplink-causes-gateway-livelock: a change of gateway sends the record again",
       withExceptions = AssertionError.class)
   void commitsARecordWhoseTransferTakesMostOfTheCommitTimeout() {
     assertCommitsOnASharedUplink(ofSeconds(5));
@@ -90,7 +90,7 @@ class ProducerLivenessTest {
 
   @Test
   @ExpectedToFail(
-      value = "slow-uplink-large-write-never-completes",
+      value = "slow-uplink-causes-gateway-livelock: a long backlog is resent repeatedly",
       withExceptions = AssertionError.class)
   void flushesALongBacklogOnASlowUplink() {
     assertFlushesOnASharedUplink(ofSeconds(4));
@@ -119,7 +119,7 @@ class ProducerLivenessTest {
 
   @Test
   @ExpectedToFail(
-      value = "saturated-event-loop-aborts-live-transactions",
+      value = "saturated-event-loop-aborts-live-transactions: a busy event loop sends no pings",
       withExceptions = AssertionError.class)
   void commitsABurstWhoseResponsesOccupyTheProducersEventLoopForThreeSeconds() {
     assertThat(

@@ -275,7 +275,7 @@ class StandbyTest extends BackupFixture {
 
   @Test
   @ExpectedToFail(
-      value = "store-outage-after-fence: lifting the fence would race with a paused promotion",
+      value = "online-backup: lifting the fence would race with a paused promotion",
       withExceptions = AssertionError.class)
   void primaryCommitsIfTheStoreFailsAfterTheFence() {
     store.failsBeforeWrite = name -> cluster.getMetadata().isFenced();

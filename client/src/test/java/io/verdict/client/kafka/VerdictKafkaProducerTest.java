@@ -256,7 +256,7 @@ class VerdictKafkaProducerTest {
 
   @Test
   @ExpectedToFail(
-      value = "kafka-adapter-close-shortens-slow-commit",
+      value = "kafka-adapter-close-shortens-slow-commit: close starts the commit at once",
       withExceptions = AssertionError.class)
   void closeWaitsForTheWritesOfALargeCommit() throws Exception {
     CompletableFuture<Void> written = new CompletableFuture<>();
@@ -327,7 +327,7 @@ class VerdictKafkaProducerTest {
 
   @Test
   @ExpectedToFail(
-      value = "kafka-adapter-close-aborts-waiting-commit",
+      value = "kafka-adapter-close-aborts-waiting-commit: close aborts for an incomplete send",
       withExceptions = AssertionError.class)
   void closeWaitsForACommitThatWaitsForASend() throws Exception {
     CompletableFuture<Void> memoryReleased = new CompletableFuture<>();
