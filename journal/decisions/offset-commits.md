@@ -60,6 +60,50 @@ The argument stands for a member that has not yet reconnected. Two more attempts
 | Close the member's connections at each transaction | Every waiting asynchronous commit is then retried in the background, and each transaction costs a reconnection |
 | Infer the rewind from the member's fetch offsets | Fetches go to other brokers and name no member, and an application may commit an offset that it never fetched |
 
+### What was withdrawn, on real processes
+
+The case ran with librdkafka 2.14.1 through a TCP proxy, against one node of each server, for a classic and a KIP-848 member. Both gave the same results.
+40 is stored, the proxy holds a commit of 100, and a transaction commits 50. The proxy then delivers the commit, and the close 2 s later. The table shows the stored offset, which should be 50.
+
+| The commit of 100 | 0.3.0 | Now | Apache Kafka 4.4 |
+|---|---|---|---|
+| Synchronous; its connection is reset, and the member reconnects | 50 | 50 | 100 |
+| Synchronous; the member cannot reconnect | The call does not return | The same | The same |
+| Asynchronous, and the transaction awaits its callback; its connection is reset, and the member reconnects after 3 s | 50 | 50 | 100 |
+| Asynchronous and still pending; its connection stays open | 100 | 100 | 100 |
+| Asynchronous and still pending; its connection is reset, and the member cannot reconnect | **50** | **100** | 100 |
+| The same, after the member has reconnected | 100 | 100 | 100 |
+
+So the premise of the section above was partly wrong. A synchronous commit was never abandoned without a reconnection: it was still waiting when each run ended after 200 s, with a `socket.timeout.ms` of 2 s or 60 s,
+and whether new connections were closed or silent. Its caller thus cannot start the transaction. Only a pending asynchronous commit reaches the case, and 0.3.0 did not protect that either: it refused the
+original, and stored the retry as soon as the member reconnected. **Its protection lasted only if the member never reconnected,** for example because its process ended. That is the whole difference for a transaction's offset.
+
+**The attempt to keep it.** A prototype gave a member's commit the retriable error after any transaction since the connection's previous response, and recognized no retry. It kept 50 in the fifth row, as 0.3.0 does.
+But it broke a case without any fault: a transaction commits 50, an asynchronous commit sends 70, and a synchronous commit of 60 succeeds 0 or 50 ms later.
+
+| Server | Acknowledged commits of 60 that the earlier 70 replaced, of 80 |
+|---|---|
+| 0.3.0, which guesses the retry | 0 |
+| Now | 0 |
+| The prototype | 61 |
+
+**No broker can keep it.** Take history A, the fifth row, and history B, in which the member sends its commit of 100 after the transaction and waits for the answer. Until A's close arrives, which the network may delay for any time,
+the broker receives the same bytes in both. It must answer B in a finite time, and so gives A the same answer:
+
+| Answer | Consequence |
+|---|---|
+| Success, with a write | A stores 100. |
+| Success, without a write or with one that a close reverts | B loses an acknowledged commit, if its member exits next. |
+| A permanent error | B fails, and so does every first plain commit after a transaction. |
+| A retriable error, or a disconnection | B's commit returns behind later ones, as with the prototype. Restoring its position needs the guess. |
+
+librdkafka's source matches a response by its correlation id, so a broker could perhaps answer later heartbeats first, and await the next one as proof of life. That was not tried. It violates the protocol's order, takes up to two
+heartbeat intervals per commit, and leaves the fourth and sixth rows.
+
+**The remedy** is in the first three rows: commit synchronously, or await each asynchronous commit's callback before a transaction commits a lower offset.
+
+One run seemed to show a lost callback. A KIP-848 heartbeat times out after its interval of 1 s, so that member had reconnected, and the proxy had dropped the new connection. With that corrected, 8 of 8 kept 50.
+
 ## Measurements
 
 Three brokers, librdkafka 2.14.1, and 10 runs for each of a classic member, a KIP-848 member and a consumer that uses `assign`.
