@@ -4,6 +4,9 @@ import com.google.common.base.Throwables;
 import io.verdict.protocol.codec.ByteReader;
 import io.verdict.simulation.load.LoadPlan;
 import io.verdict.simulation.load.LoadResult;
+import io.verdict.simulation.load.LoadScenario;
+import io.verdict.simulation.load.Phase;
+import io.verdict.simulation.load.Setup;
 import io.verdict.testkit.simulator.InstrumentingClassLoader;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -12,17 +15,35 @@ import java.util.stream.Stream;
 /** Runs a {@link LoadSimulation} on classes that count their instructions. */
 public final class LoadRunner {
   private static final ThreadLocal<ClassLoader> LOADERS =
-      ThreadLocal.withInitial(
-          () -> new InstrumentingClassLoader(LoadRunner::isCopied, LoadRunner::isCounted));
+      ThreadLocal.withInitial(LoadRunner::createLoader);
 
   private LoadRunner() {}
 
   /** Runs {@code plan} on the calling thread. The result depends only on the arguments. */
   public static LoadResult runPlan(LoadPlan plan, long seed) {
+    return runSimulation(LOADERS.get(), plan, seed);
+  }
+
+  /**
+   * Only a loader's first run executes lazy initializers, such as those of thread-local values. A
+   * short run precedes all others, so that their instruction counts are equal.
+   */
+  private static ClassLoader createLoader() {
+    ClassLoader loader = new InstrumentingClassLoader(LoadRunner::isCopied, LoadRunner::isCounted);
+    LoadPlan warmUp =
+        LoadScenario.OVERLOAD
+            .createPlan()
+            .withSetup(Setup.SMALL)
+            .withScale(100)
+            .withPhases(Phase.parsePhases("steady:1:2000"));
+    runSimulation(loader, warmUp, /* seed= */ 1);
+    return loader;
+  }
+
+  private static LoadResult runSimulation(ClassLoader loader, LoadPlan plan, long seed) {
     try {
       Method method =
-          LOADERS
-              .get()
+          loader
               .loadClass(LoadSimulation.class.getName())
               .getDeclaredMethod("runPlan", LoadPlan.class, long.class);
       method.setAccessible(true);
