@@ -46,4 +46,7 @@ The audit now reads the shards' commits (`ReadCommits`) if a partition was recov
 A recovered partition still counts as not verified. The audit cannot name a commit that predates cluster version 4, that its shard no longer retains, or that has no predecessor in a shortened log.
 A partition that lost all replicas has a new group id, and `verdict recover` lists it as a whole.
 
+On real processes, four HTTP clients and four librdkafka producers committed 41,214 transactions to three partitions, before and after a recovery from a broker that had been down for 12 s.
+A consumer missed 42,186 of their records, and the audit counted 42,186. It also listed 271 open at the recovery, none of which had lost a record. That was one run, without retention.
+
 Tests: `RecoveryAuditTest` and `RecoveryIT.auditReportsACommitWhoseRecordsARecoveryLost`. The latter absorbed `auditDoesNotVerifyAPartitionThatLostRecords`, which had the same setup and expected exit code 4.
