@@ -90,7 +90,7 @@ Each row is one run on 60 brokers. The later ones had 32 load machines, and shor
 
 **The target is missed by far.** In the last run the median was 586 ms before any fault, and callers retried 72 million refusals. A broker received 20,400 packets a second, and a controller 18,900. No event loop was saturated on average,
 and the tunnels were about 60% busy. Brokers were demoted as slow eleven times before the zone failed, at round trips of 100 to 260 ms. Whether their hosts or their load caused that was not separated.
-With the zone silent, two thirds of the brokers must carry all of it, and these machines cannot. The stalled readers fit the known issue of a consumer whose partitions are all on silent brokers, which was not verified.
+With the zone silent, two thirds of the brokers must carry all of it, and these machines cannot. The readers probably stalled because [a slow broker was demoted as the zone fell silent](../bugs/kafka-clients/consumer-asks-a-silent-zone.md#a-silence-beside-another-demotion-open).
 
 A quarter of the cluster, with 15 brokers and the same rate on the hot partition, passed its check three times. It had a p50 of 104 ms and a p99 of 374 ms at 32,000/s, and committed 57,000 of 60,000/s while brokers paused.
 
@@ -150,4 +150,4 @@ Commit 3e7bbbd4 and the release alternated on one cluster, each with new nodes, 
 - **One slow machine delays every checkout.** Its open transactions hold back nearly all partitions, which is 902 of the slowest 1%'s 1,931 ms. These hosts take up to 3 cores from a machine at any time, and that varies more than the two versions do.
 - **A shard's return to its preferred controller is as costly as a failure.** Run 3's p99 is one such return, to a controller that had restarted and finished its warm-up. For the next 8 s its busiest thread ran
   63 to 88% of the time, its compiler took up to 0.8 cores and its host about 2. The shard was then taken from it as silent. Its other intervals had a worst second of at most 979 ms. So the warm-up is not enough.
-  Not tried: returning a shard only when the present leader's load needs that, or only after the controller has led without harm.
+  A later analysis [found a slow machine rather than cold code](../decisions/deferred-shard-return.md), and such returns are now deferred.

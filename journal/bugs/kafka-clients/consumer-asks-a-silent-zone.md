@@ -15,3 +15,19 @@
 - **Rejected:** leader hints in a fetch response are accepted only for partitions of that session. `REBOOTSTRAP_REQUIRED` would close the stuck connection, but it is the answer to the request that is stuck.
 - **Open:** several simultaneous failures without racks, or of a part of one rack, can still give an incomplete first answer. So can an idle connection that never carried a fetch. librdkafka was not examined.
 - **Test:** `StockConsumerFailoverTest`. It replaces `KafkaRedirectionTest.consumerRefreshesOnlyOnceTheRestOfAFailingRackCanBeKnown`, which checked the fixed delay.
+
+## A silence beside another demotion (open)
+
+In the sale on 60 brokers, 265 partitions were not read for the zone's whole outage. The metadata leader had demoted a slow broker of another zone at the moment of the isolation, 150 ms before it knew of any silence.
+That prompted every consumer to refresh while it still listed the silent brokers. The consumers' logs were not kept, so the cause is inferred from that order and this simulation.
+
+It has 9 brokers in three racks, 1 to 10 ms of delay, and 18 consumers of 8 partitions each, ordered by leader as in `bench`. The cells are the stalled consumers of five runs together, of 90.
+
+| From the demotion to the rack's silence | No demotion | 0 | 30 ms | 100 ms | 200 ms | 400 ms | 1 s | 3 s |
+|---|---|---|---|---|---|---|---|---|
+| As it is | 0 | 15 | 13 | 7 | 0 | 0 | 0 | 0 |
+| Each failure pings every rack before it answers; not kept | | 13 | 7 | 7 | 1 | 0 | 0 | |
+
+- **Wrong guess:** that the cause was the zone's last broker. The limits on demotions kept it in service for 0.9 s, longer than `FailoverQueue` holds an answer. That is the last column, and it stalls nobody.
+- **Why it is open:** a broker can hold only the requests that reach it. After an answer, a further prompt or a backoff sends the next refresh by timer, to any listed broker.
+- **Test:** `StockConsumerFailoverTest.leavesARackThatFallsSilentDirectlyAfterAnotherDemotion`, expected to fail.

@@ -77,6 +77,20 @@ class StockConsumerFailoverTest {
     assertAll(() -> assertThat(brokerIds).doesNotContain(rack.get(1).getNodeId()));
   }
 
+  @Test
+  @ExpectedToFail("a refresh that the client's backoff has delayed goes to a random broker")
+  void leavesARackThatFallsSilentDirectlyAfterAnotherDemotion() {
+    SimulatedNode lossyBroker = scenario.cluster.brokers.get(1);
+    scenario.network.setDelay(ofMillis(1), ofMillis(10));
+    lossyBroker.getProcess().setReportedLoss(80);
+    scenario.waitUntil(
+        ofSeconds(10), () -> !scenario.cluster.getMetadata().isInService(lossyBroker.getNodeId()));
+
+    rack.forEach(node -> scenario.network.isolateHost(node.getHost()));
+
+    assertDeliveryAfter(ofSeconds(3));
+  }
+
   /** A range or a round-robin assignor gives each of three members such a share. */
   @Test
   void leadsAMembersPartitionsInSeveralRacks() {
