@@ -20,7 +20,7 @@ final class LossCommand {
   @Command(name = "show", description = "Show the loss that needs an acknowledgement, if any.")
   void showLoss(@Mixin ClientOptions client, @Mixin OutputOptions output) throws IOException {
     try (VerdictAdmin admin = client.openAdmin()) {
-      printLoss(new ToolRequests(admin).getLoss(), output);
+      printLoss(new ToolRequests(admin).getLoss(), "No loss needs an acknowledgement.", output);
     }
   }
 
@@ -43,15 +43,16 @@ final class LossCommand {
                 .formatted(PastedText.formatVisibly(id)));
       }
       ClusterLoss remaining = requests.acknowledgeLoss(loss);
-      printLoss(remaining, output);
+      printLoss(remaining, "Acknowledged the loss %s.".formatted(loss.getId()), output);
       return remaining.needsAcknowledgement() ? ExitCode.ERROR : ExitCode.SUCCESS;
     }
   }
 
-  private static void printLoss(ClusterLoss loss, OutputOptions output) throws IOException {
+  private static void printLoss(ClusterLoss loss, String acknowledgedText, OutputOptions output)
+      throws IOException {
     LostInterval interval = loss.getUnacknowledgedInterval();
     if (interval == null) {
-      output.printReport(new Report(false, null, null), () -> "No loss needs an acknowledgement.");
+      output.printReport(new Report(false, null, null), () -> acknowledgedText);
     } else {
       output.printReport(new Report(true, loss.getId(), interval.toString()), loss::describeLoss);
     }

@@ -35,6 +35,9 @@ final class OutcomeReport {
     }
   }
 
+  private static final String RETENTION_NOTE =
+      "\nnote: retention_ms is not the setting key.retention.ms, but the period that this answer covers. The key may have committed earlier, within lost_intervals.";
+
   private final Answer answer;
   private final Map<String, Object> fields = new LinkedHashMap<>();
   private List<RecordPosition> positions = List.of();
@@ -136,7 +139,10 @@ final class OutcomeReport {
         + positions.stream()
             .map(position -> "\nrecord: " + formatPosition(position))
             .collect(joining())
-        + (details == null ? "" : formatDetails(details));
+        + (details == null ? "" : formatDetails(details))
+        + (fields.containsKey("retention_ms") && fields.containsKey("lost_intervals")
+            ? RETENTION_NOTE
+            : "");
   }
 
   /** A record's text is escaped, since it could control the terminal. */

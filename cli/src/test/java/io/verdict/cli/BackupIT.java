@@ -98,7 +98,8 @@ class BackupIT {
         .contains("Healthy", "verdict loss acknowledge");
     assertThat(cluster.runClientCommand("loss", "acknowledge", "1").exitCode())
         .isEqualTo(ExitCode.USAGE);
-    cluster.acknowledgeLoss();
+    assertThat(cluster.acknowledgeLoss().output()).startsWith("Acknowledged the loss ");
+    assertThat(cluster.runClientCommand("loss", "show").output()).startsWith("No loss needs");
     assertThat(getField(commitKey("later"), "handle")).startsWith("txn").isNotEqualTo(lost);
     assertThat(commitWithStockProducer()).isNotEqualTo(lostStock);
     assertThat(cluster.runClientCommand("txn", "resolve", kept).exitCode()).isZero();
@@ -118,6 +119,8 @@ class BackupIT {
     List<String> bounds = Splitter.on('/').splitToList(interval);
     assertThat(lostTime).isBetween(Instant.parse(bounds.get(0)), Instant.parse(bounds.get(1)));
     assertThat(http.lookupKey("lost").body()).contains("NOT_FOUND", interval);
+    assertThat(cluster.runClientCommand("txn", "lookup", "--key", "lost").output())
+        .contains("\nretention_ms: ", "\nnote: retention_ms is not the setting key.retention.ms");
     assertThat(
             cluster
                 .runClientCommand("consume", "orders", "--from-beginning", "--exit-at-end")

@@ -54,7 +54,7 @@ record TestCluster(Path directory, LocalCluster processes) implements AutoClosea
   }
 
   /** Acknowledges the loss of a restore or a recovery, as an operator does. */
-  void acknowledgeLoss() throws IOException {
+  CommandResult acknowledgeLoss() throws IOException {
     String report = runClientCommand("loss", "show", "--json").output();
     CommandResult result =
         runClientCommand(
@@ -62,6 +62,7 @@ record TestCluster(Path directory, LocalCluster processes) implements AutoClosea
     if (result.exitCode() != ExitCode.SUCCESS) {
       throw new AssertionError(result);
     }
+    return result;
   }
 
   /** Runs a client command against this cluster. */

@@ -146,7 +146,7 @@ components:
               key_winner: {type: string, description: "With DUPLICATE_KEY, the transaction that committed the key."}
               shard: {type: integer}
               log_index: {type: integer, format: int64, description: The decision's position in its shard's log.}
-              retention_ms: {type: integer, format: int64, description: An older commit of the key may have been forgotten.}
+              retention_ms: {type: integer, format: int64, description: The period that this answer covers. An older commit of the key may have expired or been lost.}
               horizon: {type: string, format: date-time, description: An earlier commit of the key may have expired.}
               lost_intervals:
                 type: array
