@@ -121,6 +121,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Bugs found by CI and by following the manual](experiments/release-testing.md)
 - [Separate machines](experiments/separate-machines.md)
 - [The simulator's costs against real clusters](experiments/simulator-calibration.md)
+- [Changing the number of controllers](experiments/controller-count.md)
 - [Seeds, coverage and planted bugs before release 0.4](experiments/simulation-coverage.md)
 - [Single faults on one machine](experiments/single-faults.md)
 - [The soak test](experiments/soak.md)
