@@ -3,8 +3,14 @@ package io.verdict.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.client.VerdictAdmin;
+import io.verdict.protocol.cluster.ClusterView;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ControllerListTest {
   private final Scenario scenario = Scenario.startCluster(5, 3, 1);
@@ -30,6 +36,76 @@ class ControllerListTest {
     scenario.runFor(Duration.ofSeconds(10));
 
     assertVoterCount(3);
+  }
+
+  @Test
+  void commitsAfterEachStepOfARemoval() {
+    SimulatedProducer producer = scenario.openProducer();
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      restartWithThreeControllers(nodeId);
+      scenario.commitTransaction(producer);
+    }
+    scenario.cluster.nodes.subList(3, 5).forEach(SimulatedNode::killProcess);
+    scenario.runFor(Duration.ofSeconds(10));
+    scenario.commitTransaction(producer);
+    for (SimulatedNode broker : scenario.cluster.brokers) {
+      scenario.restartController(broker, broker.config.controllers().subList(0, 3));
+      scenario.commitTransaction(producer);
+    }
+
+    assertVoterCount(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "shorter-list-hides-leaders: a node subscribes only to the listed controllers",
+      withExceptions = AssertionError.class)
+  void seesEveryQuorumWithAShorterList() {
+    restartWithThreeControllers(0);
+
+    ClusterView cluster = scenario.cluster.nodes.get(0).getLoops().get(0).context().cluster();
+    assertThat(listElectedGroupIds()).allMatch(cluster::hasQuorum);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "shorter-list-hides-leaders: a leader replicates only to the listed controllers",
+      withExceptions = AssertionError.class)
+  void everyLogHasALeaderWhileTheLastRemainingControllerRestarts() {
+    restartWithThreeControllers(0);
+    restartWithThreeControllers(1);
+    // The restarted controllers get their leaderships back after 30 s.
+    scenario.runFor(Duration.ofSeconds(40));
+
+    scenario.cluster.nodes.get(2).killProcess();
+    scenario.runFor(Duration.ofSeconds(10));
+
+    ClusterView cluster = scenario.cluster.brokers.get(0).getLoops().get(0).context().cluster();
+    assertThat(listElectedGroupIds()).allMatch(cluster::hasQuorum);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "shorter-list-hides-leaders: a client adopts the list of one node",
+      withExceptions = AssertionError.class)
+  void clientWithAShorterListLooksUpKeys() {
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      restartWithThreeControllers(nodeId);
+    }
+    VerdictAdmin admin =
+        VerdictAdmin.open(
+            Map.of("bootstrap.servers", scenario.cluster.nodes.get(0).config.listener().toString()),
+            scenario.context.simulator.startProcess("application", 1).getLoops().get(0));
+
+    var lookups =
+        IntStream.range(0, 20).mapToObj(index -> admin.lookupKeyAsync("order-" + index)).toList();
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertThat(lookups).allSatisfy(lookup -> assertThat(lookup).isCompleted());
+  }
+
+  private List<Integer> listElectedGroupIds() {
+    return IntStream.rangeClosed(0, scenario.cluster.plan.shardCount()).boxed().toList();
   }
 
   private void restartWithThreeControllers(int nodeId) {
