@@ -214,3 +214,10 @@ the producers' admission limit may have held the rate below the cluster's capaci
 **Wrong guess:** that a rehearsal at 6% of the size would predict the rate. 12 brokers, 360 producers and 3 controllers
 of 2 cores, with every commit relayed, passed their check at up to 22,000/s, and had a p99 of 70 to 90 ms at 6,000/s.
 That scales to 367,000/s and 100,000/s. It had a sixteenth of the controllers' connections.
+
+## Questions for release 0.4.0
+
+One machine cannot answer these, because its nodes share their processors and have no network.
+
+1. Does `failures` meet its target on 60 brokers, now that a loaded shard does not return to a restarted controller? It runs alternately with release 0.3.0.
+2. Does the sale pass its history check, now that direct connections cannot displace consumers, and what limits its rate?
