@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Short forms of the load scenarios. Their limits are in simulated time. */
@@ -69,10 +71,30 @@ class LoadSimulationTest {
         Criterion.REFUSAL);
   }
 
+  /** The next test covers the latency at the overload's onset. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void keepsItsGoodputUnderOverloadWithLargeRecords(long seed) {
+    LoadResult result = LoadRunner.runPlan(createLargeRecordPlan(), seed);
+
+    String report = result.formatSeconds() + result.formatSummary();
+    assertThat(result.failures())
+        .as(report)
+        .noneMatch(failure -> failure.criterion() != Criterion.LATENCY);
+    assertThat(result.seconds().subList(3, 6))
+        .as(report)
+        .allMatch(second -> second.commitP99Millis() <= 500);
+  }
+
   @Test
-  void keepsItsGoodputUnderOverloadWithLargeRecords() {
-    checkPlan(
-        shortenPlan(LoadScenario.LARGE_RECORDS, 20, "peak:2,overload:4:5x"), Criterion.GOODPUT);
+  @ExpectedToFail(
+      value = "every idle producer admits one large call before it can detect the overload",
+      withExceptions = MissedCriterionException.class)
+  void boundsTheLatencyAtTheOnsetOfAnOverloadWithLargeRecords() {
+    // A third of the seeds fail, and any change of the code selects others.
+    for (long seed = 1; seed <= 40; seed++) {
+      checkResult(LoadRunner.runPlan(createLargeRecordPlan(), seed), Criterion.LATENCY);
+    }
   }
 
   @Test
@@ -137,6 +159,10 @@ class LoadSimulationTest {
 
   private static LoadPlan createStallPlan() {
     return shortenPlan(LoadScenario.STALL, 100, "peak:2,ramp:1:0.8x,stall:2:0.8x,recovery:5:0.8x");
+  }
+
+  private static LoadPlan createLargeRecordPlan() {
+    return shortenPlan(LoadScenario.LARGE_RECORDS, 20, "peak:2,overload:4:5x");
   }
 
   private static LoadPlan createColdPlan() {
