@@ -81,6 +81,9 @@ final class Election implements LeaderSelection {
   /** The candidate that has this node's vote, until a leader is known. */
   private int supportedCandidateId = NO_NODE;
 
+  /** The leader that this candidate replaces. Its vote is unlikely, also before any timeout. */
+  private int replacedLeaderId = NO_NODE;
+
   Election(RaftHost host, RaftReplica replica) {
     this.host = host;
     this.replica = replica;
@@ -327,6 +330,7 @@ final class Election implements LeaderSelection {
 
   private void requestVotes(boolean acceptsEntries) {
     long term = replica.getTerm() + 1;
+    replacedLeaderId = replica.getLeaderId();
     replica.startTerm(term, host.getNodeId());
     phase = Phase.VOTE;
     grantingMembers.clear();
@@ -489,6 +493,7 @@ final class Election implements LeaderSelection {
             .hasMajority(
                 voter ->
                     !rejectingNodeIds.contains(voter.nodeId())
+                        && voter.nodeId() != replacedLeaderId
                         && !health.isUnresponsive(voter.nodeId()));
     if (!mayWin && leaderlessTermCount <= 1) {
       setCampaignDelay(timing.getPostponementNanos());

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.RaftMessage.Append;
+import io.verdict.protocol.message.RaftMessage.Resign;
 import io.verdict.protocol.message.RaftMessage.Suspicion;
 import io.verdict.server.raft.RaftConfig;
 import io.verdict.server.raft.Replica;
@@ -223,6 +224,29 @@ class RaftElectionTest {
       assertThat(measureFailoverMillis(node -> node.host.deposeLeaders())).isLessThan(200);
       cluster.runForMillis(3_000);
     }
+  }
+
+  @Test
+  void repeatsASplitVoteWithoutWaitingForThePausedLeadersVote() {
+    int splitVoteCount = 0;
+    for (long seed = 1; seed <= 10; seed++) {
+      startCluster(seed);
+      cluster.simulator.getNetwork().setDelay(Duration.ofMillis(10), Duration.ofMillis(15));
+
+      long failoverMillis =
+          measureFailoverMillis(
+              node -> {
+                // Two successors campaign at once, and the other two voters may disagree.
+                node.host.sendToNode(2, SHARD, new Resign(SHARD, 1, 2));
+                node.host.sendToNode(3, SHARD, new Resign(SHARD, 1, 3));
+                cluster.runForMillis(2);
+                node.process.pause();
+              });
+
+      assertThat(failoverMillis).as("seed %d", seed).isLessThan(500);
+      splitVoteCount += cluster.findLeader(SHARD).getReplica(SHARD).getTerm() > 2 ? 1 : 0;
+    }
+    assertThat(splitVoteCount).isPositive();
   }
 
   @Test
