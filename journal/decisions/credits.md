@@ -119,11 +119,9 @@ Each row is one run, unless stated of 2402d82e, on JDK 25, and passed its histor
 | `medium`, 140,000/s and then 350,000/s offered, 12 s each | 67,000 to 75,000/s, and then 24,000 to 62,000/s; commit p99 1.5 s, against 1.3 s in an earlier run; no `UNKNOWN` |
 | 10,000 producers at 30,000/s | 11,000/s. The load took 15 cores and the servers 8, on a host that withheld CPU. Calls were late at 500/s already |
 
-**Open:** the simulator does not reproduce the stand-in's onset, whose cause was not measured. The bucket drains with the throughput, so a real loss of capacity, such as by compiling the faults' code, also counts as a higher demand.
-Draining it with the lasting demand was not tried.
-
-A producer with 3 calls/s cannot tell a surge from chance, and repays a debt after almost every call, which probably explains 1 call/s each. Its gateway has enough calls to decide that.
-And an overload that began without a higher demand could keep the 1.5 s, since a smaller window lowers the throughput on shared processors.
+**Wrong guess:** that the credit rule caused the first, second and last row. With admission off, the stand-in's throughput halved at the storm's onset too, and then fell to zero.
+The causes were [the compilers](../experiments/jit-compilation.md#the-storms-onset) and [direct connections](../bugs/resources/leader-connections-displace-consumers.md).
+With those fixed, the same rule passes all three cases. It still amplifies a real loss of capacity, because its bucket drains with the throughput. Draining it with the lasting demand was not tried.
 
 ## Resends
 
@@ -138,8 +136,29 @@ A fix must observe that bytes are still leaving the socket.
 They could take every slot for 30 s, and so block probes. A probe cannot be recognized before it is accepted, so no slot can be reserved for it.
 Instead the connection that has been idle for longest, and for at least 1 s, is closed for a new one.
 
-## A marginal recovery
+## Two marginal cases
 
-The simulator charges instructions, so any change of the product redraws each seed. After an unrelated fix, seed 1 of the stall scenario missed its limit of 1,000 ms by 27 ms.
-That was one of 24 runs on two commits, and its measured peak was 6% above the usual one, so its load was too. Refusals continued for 4 s after the stall, and the cause was not examined.
-The test is marked as an expected failure with its limit and seed unchanged, and seed 2 guards against a collapse. The next redraw will probably make it pass again without a fix.
+The simulator charges instructions, so any change of the product redraws each seed. Two short scenarios sit at their limits, and a test of one seed was a coin toss.
+
+- After a stall at 80% of the peak, refusals can continue for 4 s. A tight window commits 7% less than the peak, so the retries drain slowly.
+- At the onset of a fivefold load of 20 KB records, each of the idle producers admits one call. Those calls alone are 600 ms of work. A producer with one call per second cannot tell that from chance,
+  and an announcement from its gateway takes longer than the calls do to arrive. From the second second on, the p99 was at most 426 ms in 24 seeds.
+
+The first wants a larger window, and the second a smaller one. Cells are the seeds that passed.
+
+| Variant | Stall | Large records |
+|---|---|---|
+| **Unchanged** | 15 of 16 | 10 of 16 |
+| The lasting throughput rises within 1 s | 14 of 16 | 9 of 16 |
+| A minimum credit time of 220 ms | 16 of 16 | 2 of 16 |
+| Twice the wait during an overload | 16 of 16 | 3 of 16 |
+| A second call must fit into the credit | 22 of 24 | 18 of 24 |
+| That, and half the pool | 18 of 24 | 22 of 24 |
+| That, and a doubled window while refusals are fewer than twice the answers | 23 of 24 | 22 of 24 |
+| The same idea with four times the answers, where two further calls must fit | 23 of 28 | 20 of 28 |
+| **Unchanged, on fresh seeds** | 40 of 42 | 30 of 42 |
+| A fitting call, half the pool, 220 ms and a shorter wait, on those seeds | 41 of 42 | 20 of 42 |
+| The same with a third of the pool, 240 ms and no wait | 38 of 42 | 25 of 42 |
+
+The best row was the best of 20 variants on the same seeds, and its neighbours were no better than the unchanged rule, so nothing was changed. Both cases are known issues.
+Their tests keep the limits, require them of many seeds, and are expected to fail. Passing tests beside them cover every other criterion.

@@ -123,3 +123,10 @@ So 0.5 s needs a machine that can finish 120,000 commits in that time. All three
 | A candidate that leads on the votes of three others, before its own is synced | It would save about 200 ms in the 3 to 6% of elections in which the candidate's disk has just stalled. That affects only the p99.9, and weakens an invariant. |
 | A partition's followers vote, or a shard's followers push | Each saves one hop of every checkout, but triples the votes or the pushes. |
 | Successors that balance the shards | Any one shard's failure holds back all readers, so uneven leadership does not lengthen the tail. |
+
+## A split vote after a pause
+
+In a run on separate machines, two controllers campaigned 23 ms apart for a paused leader's shard, and the next campaign followed 1.1 s later. That one fault set the run's p99.9 of 2.0 s.
+A candidate repeats a lost election after 200 ms, but it counted on the paused leader's vote until that node's longer timeout as a peer had passed, and never looked again.
+That cause is inferred from the code, since the votes are not logged. A candidate now leaves the leader that it replaces out of that count; if that node votes after all, the candidate wins first.
+`RaftElectionTest.repeatsASplitVoteWithoutWaitingForThePausedLeadersVote` forces such splits. Why both nodes took themselves for the first successor was not found.

@@ -78,3 +78,26 @@ costs too much later, so it suits only a short-lived cluster (`VERDICT_SERVER_JA
 
 **Wrong guess:** that an AOT cache would help. It stores classes and profiles but no compiled code, so each JVM still compiles everything.
 A warm-up before serving was not built: it needs a three-node cluster inside the process, since the profile of a single replica lacks replication.
+
+## The storm's onset
+
+On the stand-in, the throughput halved for up to 10 s when the storm began, and refusals followed. It did so with admission off too, and the load's *arrivals* fell behind their schedule.
+A sample of all threads showed why: the load's JVMs discarded their compiled code and took 6.5 cores to compile it again, while the brokers' compilers took 5 more at the event loops' priority.
+Each load process runs 75 producers, so it is far busier than an application instance.
+
+Local nodes and load processes now get all of a server's compiler options, from `CompilerOptions`. Comparisons with release 0.3.0 give it the same options. Each row is one run on JDK 25, and the two changes were not measured apart.
+
+| `failures` at 40,000/s | Commits in the storm's first three seconds, thousands | Refusals | p99 afterwards, ms |
+|---|---|---|---|
+| 32 cores, before | 13, 22, 53 | 169 | 624 |
+| 22 cores, before | 8, 22, 38 | 115,350 | 885 |
+| 22 cores, after | 17, 48, 41 | 0 | 742 |
+
+With these options, 40,000/s at once on a new stand-in had a p99 of 3.2 s and no refusal, against 22.6 s in an earlier run on another machine. Nearly all of that is the lag of the load's own cold JVMs.
+
+**Wrong guess:** that idle-priority work on the same machine does not disturb a run. With the kernel's automatic grouping, each shell's processes get an equal share whatever their own priority is.
+
+## The collector of a local node
+
+A local broker with one processor had the serial collector. With 10,000 producers on the medium setup, its full collections took 280 ms, so brokers were demoted and the p99 was 2,062 ms.
+With G1 it was 108 ms, for 9% more server CPU (one run each). A local node now gets G1 unless the machine has fewer processors than nodes.
