@@ -81,6 +81,8 @@ class LoadSimulationTest {
     assertThat(result.failures())
         .as(report)
         .noneMatch(failure -> failure.criterion() != Criterion.LATENCY);
+    // Bounds the first second too, whose known excess over 500 ms must not grow.
+    assertThat(result.seconds().get(2).commitP99Millis()).as(report).isLessThanOrEqualTo(1_000);
     assertThat(result.seconds().subList(3, 6))
         .as(report)
         .allMatch(second -> second.commitP99Millis() <= 500);
