@@ -74,4 +74,17 @@ without its first topic. The runs above did not reach it in 522,246 records of s
 | Showing the retry a third broker, which has not answered | The failed request may have reached no broker, and the retry's Metadata request equals any other. A new proxy for every Metadata response would make calls with two requests the rule |
 | Forwarding whole requests | Long polls of several leaders must be merged and cancelled, and the checks of a connection would start anew at each leader |
 
+## The rise to cluster version 4
+
+An independent test lost 2 of a successful call's 6 records: the producer had fetched the real leaders at version 3, every broker then forwarded for it, and one broker failed during the call.
+The upgrade step ended its restriction at the rise, which was too early. It now ends with a restart of the producer. The same test passes with a producer that starts after the rise.
+
+No broker can end that window safely. These options were judged from how kafkajs retries, and not built.
+
+| Option | Why not |
+|---|---|
+| Brokers other than the proxy answer `NOT_LEADER_OR_FOLLOWER` | The retry goes to the proxy, which has answered its part of the call, so records are dropped without any fault |
+| Every broker refuses the first request on each connection that predates the rise | Brokers see the rise at different times, and a stale client may have a new connection, so some part is answered, with the same result |
+| Closing the connections | An idle client reconnects without new metadata, and a call in flight is answered in part |
+
 **Tests:** `KafkaProxyTest`, `ExternalClientsIT.kafkajsDropsNothingWhenALeaderChangesDuringItsCall`, `KafkaSecurityIT.forwardsOnlyWhatTheClientOfAProxyMayDo`.
