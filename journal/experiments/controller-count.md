@@ -11,7 +11,7 @@ The new controllers start first, then the brokers restart with the new list, and
 | Run | Load | Result |
 |---|---|---|
 | 1 | One serial HTTP caller, with the nodes at idle CPU priority | Some calls ended as `UNKNOWN` while the nodes lacked CPU. After the growth, controllers 1 and 2 were killed. The other three committed, and found all 1,289 committed keys. |
-| 2 | `verdict bench` at 100 checkouts/s, through the growth and the same two kills | All 16,993 checkouts committed, with no refusal or `UNKNOWN`. The history check passed. |
+| 2 | `verdict bench` at 100 checkouts/s, through the growth and the same two kills | All 16,993 checkouts committed, with no refusal or `UNKNOWN`. The history check passed. `bench` itself reported a failure, as it does for every restart that it did not cause. |
 
 ## From five to three
 
@@ -20,5 +20,7 @@ found all 2,160 committed keys, and passed `verdict audit`.
 
 **A wrong first runbook.** It waited for each restarted controller's `/ready`, which had worked in run 1 by chance. In run 2, that controller stayed unready for minutes, because
 controllers that it no longer listed led three logs. The runbook now waits for the log line instead.
+
+A separate run of that procedure showed that commits stall while the third controller restarts, there for 4.7 s. No automated test covers either procedure.
 
 Stopping the two controllers first was not tried: three of five voters would remain, so each of the three restarts would lose the quorum.
