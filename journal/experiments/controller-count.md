@@ -21,6 +21,6 @@ found all 2,160 committed keys, and passed `verdict audit`.
 **A wrong first runbook.** It waited for each restarted controller's `/ready`, which had worked in run 1 by chance. In run 2, that controller stayed unready for minutes, because
 controllers that it no longer listed led three logs. The runbook now waits for the log line instead.
 
-A separate run of that procedure showed that commits stall while the third controller restarts, there for 4.7 s. No automated test covers either procedure.
+A separate run of that procedure showed that commits stall while the third controller restarts, there for 4.7 s. [That is an open bug](../bugs/cluster/shorter-list-hides-leaders.md). No automated test covers the growth.
 
 Stopping the two controllers first was not tried: three of five voters would remain, so each of the three restarts would lose the quorum.
