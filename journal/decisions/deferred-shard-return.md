@@ -42,3 +42,33 @@ A model of only the leaderships, with the faults of `failures`, gave these means
 | Never return, and prefer successors that have led since their start | 0 | 0.05 | 22%; over 300 s, one controller led all five for 25% of the time |
 
 Never returning would also leave two shards on one controller for ever, with half the packet rate each.
+
+## Results
+
+`StormModel` at size `small`, with a cost per message that keeps a leader's loop 45% busy. A shard's leader is killed for 5 s. From 36 s after its restart, its messages cost four times as much for 9 s, as on that machine.
+The versions alternated with seeds 1, 2 and 3, and the cells are checkout latencies in ms.
+
+| | Return after 30 s | Deferred |
+|---|---|---|
+| p99 of the 8 s around the former return | 606, 603, 467 | 386, 465, 423 |
+| p99 of the slow 9 s | 7,452; 8,285; 8,024 | 395, 505, 429 |
+| Calls that did not commit in those 9 s | 237, 315, 298 | 0, 0, 0 |
+
+The case is constructed: the controller that becomes slow is the one that had failed. A slow controller that still leads costs as much as before.
+
+Real processes gave only one usable pair: 3 controllers, 3 brokers and the load on 5 cores, at 10,000/s under the storm. A controller and then a broker were killed, and that controller later ran a quarter of the time for 6 s. Both checks passed.
+
+| | Return after 30 s | Deferred |
+|---|---|---|
+| p50; p99; p99.9; longest | 345; 644; 729; 1,072 | 346; 611; 749; 883 |
+| The worst second's p99 at the former return, and while throttled | 487 and 782 | 417 and 536 |
+| Elections under load | 6 | 2 |
+
+Three further runs shared their cores with a full build. The deferred version had a p99 of 3,416 ms in one. The former version got 0.1 and 1.1 cores in the other two, and failed its check with late answers, late resolutions or stalled readers.
+With 5 controllers at 3,000/s, shards still returned after 30 s, presumably because the loops were under 10% busy. One pair there had a p99 of 1,609 ms with the change, in a run with four elections that no injected fault explains, and 593 ms without it.
+
+## Not changed
+
+- **A leader with a slow CPU counts as busy, and keeps its shard.** That is why the episode lasted 9 s. Telling it from a busy shard needs each leader's CPU time per commit in the health reports.
+- **Partitions still return to a restarted broker after 30 s,** in batches of 1, 3, 12 and 32 in the pair above. Those seconds had a p99 of 436 to 724 ms, against 410 in calm seconds and 729 to 798 at the broker's kill.
+  Under `failures` on 60 brokers, a batch returns about every 4 s. Deferring them would leave each failed broker's peers with half as much load again.
