@@ -221,3 +221,50 @@ One machine cannot answer these, because its nodes share their processors and ha
 
 1. Does `failures` meet its target on 60 brokers, now that a loaded shard does not return to a restarted controller? It runs alternately with release 0.3.0.
 2. Does the sale pass its history check, now that direct connections cannot displace consumers, and what limits its rate?
+
+The cluster had 5 controllers of 8 cores, 60 brokers of 4 cores in three racks, and 16 machines for the load, or 32 for the sale. It ran JDK 25 with default settings, and the consumers had `receive.buffer.bytes=-1`.
+Both versions' load had the compiler options of 0.4.0. Every history check passed, unless a row says otherwise. Times are in milliseconds.
+
+### `failures`
+
+| Run | Version | Measured | p50 | p99 | p99.9 | Refusals | Server CPU |
+|---|---|---|---|---|---|---|---|
+| 1 | f7e5e3c2 | 100 s | 422 | **712** | **912** | 0 | 701 µs |
+| 2 | 0.3.0 | 100 s | 493 | 1,495 | 2,447 | 115,999 | 907 µs |
+| 3 | f7e5e3c2 | 100 s | 461 | 1,269 | 1,991 | 0 | 723 µs |
+| 4 | 0.3.0 | 100 s | 500 | 2,263 | 3,211 | 96,404 | 936 µs |
+| 5 | f7e5e3c2 | 300 s | 452 | 1,397 | 1,984 | 0 | 708 µs |
+| 6 | 0.3.0 | 100 s | 466 | 1,336 | 1,724 | 15,378 | 907 µs |
+| 7 | 6d9062b3, with the fix for split votes | 300 s | 476 | 1,284 | 2,234 | 794 | 704 µs |
+
+No call ended as `UNKNOWN`. **The target was met in one of four runs**, and the new version was better in two of three pairs.
+Run 3's tail is [a split vote](../decisions/shard-failover.md#a-split-vote-after-a-pause), and run 5 had another of 1.3 s. In run 5, one controller's host also took 4 to 5 of its 8 cores throughout, and shards that it got were taken from it as slow three times.
+That machine was replaced before run 7. In that run a tenth of the brokers lost 1.9 cores or more to their hosts, and the p99 was above 1 s even between the first faults. So no run shows the gain of the fix for split votes.
+
+### Other faults, one run each of 6d9062b3
+
+| Workload | Before the faults, p50 / p99 | Result |
+|---|---|---|
+| `checkout`, 60 s | 140 / 521 | 846 µs of server CPU |
+| `leader-failure` | 128 / 354 | The longest checkout took 614 after a shard leader's kill and 938 after its pause; 844 and 1,499 for a partition leader. Before the faults it took 762 |
+| `rack-failure` | 151 / 438 | The longest took 2,392 for a rack, and 3,179 with two controllers; at most 1,458 during the returns; no refusals |
+| `handover` | 89 / 243 | The last pending call returned 1,859 after the stall, and the last leader was elected 842 after it; 14,132 refusals |
+| `sites`, with preferred racks | 160 / 1,368 | The longest took 778 during the region's loss, and 3,146 during its return, without refusals. But when the 20 ms delays began, the throughput fell for 10 s, with 1.3 million refusals |
+
+### The sale, one run each of 6d9062b3
+
+| Peak rate | Racks | Commits/s | p50; p99 before the faults | Failed checkouts | History check |
+|---|---|---|---|---|---|
+| 120,000/s | by ranges of node ids | 92,764 of 114,399 | 2,212; unbounded | 2.0 million | **failed**: 3,019 stalled readers |
+| 60,000/s, with `request.timeout.ms=3000` | the same | 56,474 of 57,209 | 346; 11,797 | 18,321 | **failed**: 664 stalled readers |
+| 40,000/s | alternating | 37,733 of 38,141 | 128; 582 | 0 | passed |
+
+No run lost a record or gave a wrong outcome. Each had about 29,000 `UNKNOWN` answers, which is expected of the third of the producers that is cut off. In the last run, the longest checkout took 2.1 s after a broker's kill, 9.2 s after the zone's loss and 8.5 s after its return.
+
+- **The network limits the rate.** At 120,000/s, 4 to 12 threads of the machines' tunnel were waiting for a core on each sampled broker and most sampled load machines, while the brokers' event loops ran for under one core. Machines that lagged were demoted, which moved leaders under load.
+  Even at 1,200/s the commit p99 was 200 to 400 ms, probably from the probes of 10,000 idle producers.
+- **The stalled readers are a property of the layout.** `bench` gives each consumer the partitions of adjacent brokers, so with racks by ranges, a third of the consumers had every leader in the silent zone.
+  A short request timeout did not release them, probably because the Java client prefers a broker to which it is connecting for its metadata request. With alternating racks, and a lower rate, no reader stalled.
+- **Wrong guess:** that direct connections had stalled those readers, as they did [on one machine](../bugs/resources/leader-connections-displace-consumers.md).
+
+200 brokers were not started, because this cluster did not hold their load per broker or per controller.

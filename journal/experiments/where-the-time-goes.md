@@ -151,3 +151,34 @@ Commit 3e7bbbd4 and the release alternated on one cluster, each with new nodes, 
 - **A shard's return to its preferred controller is as costly as a failure.** Run 3's p99 is one such return, to a controller that had restarted and finished its warm-up. For the next 8 s its busiest thread ran
   63 to 88% of the time, its compiler took up to 0.8 cores and its host about 2. The shard was then taken from it as silent. Its other intervals had a worst second of at most 979 ms. So the warm-up is not enough.
   A later analysis [found a slow machine rather than cold code](../decisions/deferred-shard-return.md), and such returns are now deferred.
+
+## Release 0.4.0, at 40,000 checkouts/s
+
+These are [the final runs](separate-machines.md#questions-for-release-040): the one without faults, and the best and the last under `failures`.
+
+| | Limit | Without faults | Limit | `failures`, run 1 | `failures`, run 7 |
+|---|---|---|---|---|---|
+| **p50; p90; p99; p99.9** | **15** | **140; 259; 521; 975** | **240; p99 500** | **422; 535; 712; 912** | **476; 688; 1,284; 2,234** |
+| To the slowest partition, with its tick | 1.2 | 17 / 71 | 26 | 47 / 52 | 54 / 102 |
+| Its replication | 2.9 | 21 / 70 | 53 | 82 / 105 | 87 / 115 |
+| The vote's pacing, resends and hop | 2.7 | 9 / 21 | 28 | 41 / 55 | 42 / 45 |
+| The shard's key lookup and replication | 2.9 | 16 / 18 | 53 | 83 / 85 | 85 / 85 |
+| The push, or the answer | 2.7 | 10 / 52 | 28 | 42 / 128 | 44 / 179 |
+| Waiting for earlier transactions | 0 | 37 / 226 | 0 | 40 / 208 | 57 / 471 |
+| The fetch | 2.4 | 29 / 241 | 52 | 86 / 106 | 106 / 531 |
+| **Cores of a broker: median; 90%; last** | | | | | |
+| User time | | 0.35; 0.46; 0.63 | | | 0.29; 0.37; 0.51 |
+| System time | | 0.82; 0.97; 1.01 | | | 0.59; 0.69; 0.84 |
+| Idle, waiting for the disk | | 0.19; 0.28; 0.38 | | | 0.12; 0.15; 0.18 |
+| Taken by the host | | 0.45; 2.07; 2.69 | | | 0.57; 1.89; 2.35 |
+| Idle, waiting for messages | | 1.72; 2.15; 2.57 | | | 2.11; 2.60; 3.02 |
+| Packets received per second | | 4,400; 5,200; 5,600 | | | 3,300; 3,500; 3,700 |
+| **Cores of a controller: median; last** | | | | | |
+| User time | | 0.71; 0.76 | | | 0.63; 0.76 |
+| System time | | 1.52; 1.59 | | | 1.10; 1.14 |
+| Taken by the host | | 0.75; 2.12 | | | 0.86; 2.37 |
+| Packets received per second | | 11,400; 12,600 | | | 4,800; 5,700 |
+
+**What stands in the way.** Under `failures`, the best run is within 1.8 times the limit at the p50 and 1.4 times at the p99. The two runs differ little in the shard's stages.
+They differ in the fetch, the answer and the wait for earlier transactions, which is where a broker or a load machine without CPU shows. One such machine still delays most checkouts, since its open transactions hold back nearly all partitions.
+Without faults the path is nine times its limit. Every stage is slow by a similar factor, while the event loops are idle for most of the time, which points to the wake-ups and the tunnel of each hop.
