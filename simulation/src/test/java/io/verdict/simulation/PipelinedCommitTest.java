@@ -166,6 +166,24 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
   }
 
   @Test
+  void delayedJavaCommitKeepsACommitThatIsStoredDuringItsWait() {
+    BlockingKafkaClient other = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    commitOffset(other);
+    SimulatedSocket socket = connectToCoordinator("apache-kafka-java");
+    commitOffset(other);
+    sendRequest(socket, KafkaRequests.createOffsetFetch(GROUP_ID));
+    scenario.runFor(Duration.ofSeconds(5));
+    sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, 2));
+    scenario.runFor(Duration.ofMillis(100));
+    assertThat(pendingHeaders).as("waiting commits").hasSize(1);
+
+    commitOffset(other);
+
+    assertThat(awaitLastError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(fetchOffset(other)).isZero();
+  }
+
+  @Test
   void commitThatIsAbandonedDuringItsWaitKeepsTheCommitOfANewConnection() {
     Pipeline pipeline = new Pipeline(Sender.NON_MEMBER);
     commitOffset(pipeline.client);

@@ -47,7 +47,7 @@ final class OffsetCommit {
   /** A later {@linkplain GroupConflicts#recordBarriers barrier} refuses the commit. */
   private final RequestOrder barrierOrder;
 
-  /** Any later change refuses the commit, unless it is made during the wait. */
+  /** Any later change refuses the commit; one during the wait only if it may be delayed. */
   private final RequestOrder changeOrder;
 
   /** The coordinator's loop sets it. */
@@ -121,13 +121,15 @@ final class OffsetCommit {
     if (isLibrdkafka && isFromMember) {
       conflicts.recordConnection(data.groupId(), data.memberId(), provenOrder);
     }
+    boolean mayBeDelayed = changeOrder.equals(provenOrder);
+    boolean checksChanges = !hasWaited || mayBeDelayed;
     List<CoordinatorRecord> records = new ArrayList<>();
     Set<TopicPartition> refusedPartitions = new HashSet<>();
     for (CoordinatorRecord record : commit.records()) {
       var key = (OffsetCommitKey) record.key();
       boolean hasConflict =
           conflicts.hasLaterBarrier(key, barrierOrder)
-              || (!hasWaited && conflicts.hasConflict(List.of(key), changeOrder));
+              || (checksChanges && conflicts.hasConflict(List.of(key), changeOrder));
       // While a coordinator loads, librdkafka gets the same retriable error.
       if (hasConflict && (!isLibrdkafka || conflicts.precedesLoading(barrierOrder))) {
         throw new GroupConflicts.ConflictException();
