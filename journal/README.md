@@ -104,6 +104,8 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [What the fixes of 0.3.0 cost](experiments/cost-of-the-fixes.md)
 - [Where a failover's time goes with Kafka's real consumer](experiments/failover-timelines.md)
 - [Fault isolation on separate machines: results](experiments/fault-isolation-results.md)
+- [The published figures of releases 0.1 to 0.3](experiments/figures-0.1-to-0.3.md)
+- [The final figures of release 0.4.0](experiments/final-figures-0.4.md)
 - [Independent tests of 0.4 on real processes](experiments/independent-tests-0.4.md)
 - [Compiler options, for the cold start and for failovers](experiments/jit-compilation.md)
 - [The comparison with Apache Kafka](experiments/kafka-comparison.md)

@@ -41,7 +41,7 @@ count. Aborts have their own bound, so commits cannot displace resolutions.
 
 With pages, both answers rest on a record that is present. The heap knows which pages were stored,
 and a missing one halts the node. No stored record ever changes, so replay and catch-up can write in
-any order. `docs/sizing.md` has the measurements.
+any order. [The earlier figures](../experiments/figures-0.1-to-0.3.md#keys-and-outcomes) have the measurements.
 
 Keeping every commit's log index would cost at least a byte per commit, several times the total. It
 is kept for aborts, for the first 64 sequences of each epoch and shard, and with each idempotency key.

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Measures the burst of commit requests that follows a handover. It runs only when selected by
- * name; docs/sizing.md has the command and the results.
+ * name; journal/experiments/figures-0.1-to-0.3.md has the command and the results.
  */
 class CommitBurstMeasurement {
   private static final int BURST_SIZE = 120_000;

@@ -38,7 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Measures outcome storage at scale. It runs only when selected by name; docs/sizing.md has the
+ * Measures outcome storage at scale. It runs only when selected by name; journal/experiments/figures-0.1-to-0.3.md has the
  * command and the results.
  */
 class OutcomeStorageMeasurement {
