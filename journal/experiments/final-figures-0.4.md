@@ -1,13 +1,13 @@
 # The final figures of release 0.4.0
 
 Unless a row says otherwise, each run had one otherwise idle virtual machine of 32 AMD EPYC vCPUs, JDK 25 and default settings, and passed its history check.
-[Performance](../../docs/performance.md) has the commands. The last product change is 459ecf7a. Most runs are shorter than the targets ask, which is 60 s, or 5 minutes for T1, T10 and T23.
+[Performance](../../docs/performance.md) has the commands. The only product change after 459ecf7a is a fix for delayed offset commits. Most runs are shorter than the targets ask, which is 60 s, or 5 minutes for T1, T10 and T23.
 
 ## The targets
 
 | | Case | Target | Result | Runs | Commit | Met |
 |---|---|---|---|---|---|---|
-| T15 | Overload at 2 and 5 times the peak | ≥ 90% of the peak; commit p99 ≤ 500 ms; no `UNKNOWN` | not measured | | | unknown |
+| T15 | Overload at 2 and 5 times the peak | ≥ 90% of the peak; commit p99 ≤ 500 ms; no `UNKNOWN` | 160,000/s and 400,000/s offered: about 80,000/s commit, commit p99 1.7 s, no `UNKNOWN`, normal latency 4 s later; 20 KB records not run | 1 of 15 s each, on the development machine, with the serial collector | 1c7104f8 | **no** |
 | T24 | Cold start at 40,000/s | none fails; p99 ≤ 1 s | none failed or was refused; p99 3.2 s, while the load's own cold JVMs lagged | 1, on the development machine | before 9344ed12 | **no** |
 | T25 | Replays, and a bulk producer | p99 ≤ 2 × calm | calm 309 ms; replays 182 ms; bulk 10,158 ms, with 1.5 million refusals and 334 leader changes | 1 | 6a12a649 | replays only |
 | T26 | 10,000 producers | p99 ≤ 150 ms; flat heap | p99 108 ms, 187 refusals; the heap was not sampled | 1 of 30 s, on the development machine | before 9344ed12 | the latency |
@@ -18,15 +18,15 @@ Unless a row says otherwise, each run had one otherwise idle virtual machine of 
 | T27 | The controllers alone | ≥ 1,000,000/s with a billion keys, on ≤ 5 cores | Empty store, 1,000,000/s offered: 47% committed. A billion keys, 300,000/s offered: 51%, on 5.6 cores | 1 each | 6a12a649 | **no** |
 | T5 | Stock producers | ≥ 5 × Kafka | 2.7 × with 600 producers on both; 5.4 × with 1,800 against Kafka's 150 or 600 | 3 of 20 s | 99a55921 | not with equal producers |
 | T10 | `failures` on the stand-in | p99 ≤ 800 ms; p99.9 ≤ 1,200 ms; no `UNKNOWN` or refusal | p99 1,008, 717 and 667 ms; p99.9 1,485, 1,097 and 929 ms; 12,310 refusals in the first run | 3 of 100 s | 72018310 | in 2 of 3 runs |
-| T10 | The same, distributed | the same | | | | |
+| T10 | The same, [distributed](separate-machines.md#questions-for-release-040) | the same | p99 712, 1,269, 1,397 and 1,284 ms; p99.9 912 to 2,234 ms; 794 refusals in the last run | 2 of 100 s, 2 of 300 s | f7e5e3c2; 6d9062b3 | in 1 of 4 runs |
 | T8, T9 | `storm`; `elections` | p99 ≤ 550 ms; ≤ 700 ms | not measured | | | unknown |
-| T11 | One leader is killed; paused | ≤ 300 ms; ≤ 500 ms | not measured | | | unknown |
-| T12 | `handover` | ≤ 0.5 s | not measured | | | unknown |
-| T19 | A rack loses power | ≤ 1.5 s | not measured; but see T22 | | | unknown |
+| T11 | One leader is killed; paused | ≤ 300 ms; ≤ 500 ms | 614–844 ms; 938–1,499 ms | 1, distributed | 6d9062b3 | **no** |
+| T12 | `handover` | ≤ 0.5 s | about 1.0 s after the last new leader | 1, distributed | 6d9062b3 | **no** |
+| T19 | A rack loses power | ≤ 1.5 s | 2.4 s; 3.2 s with two controllers | 1, distributed | 6d9062b3 | **no** |
 | T13, T14, T17 | Hanging; quorum lost; degraded | no worse | not measured | | | unknown |
 | T22 | Three regions | p50 ≤ 80 ms; a region's loss costs ≤ 2 s | p50 81 ms; longest checkout 23 s, with 4.3 million refusals; nothing lost | 1, on the stand-in | 6a12a649 | **no** |
-| T23 | The sale | p99 ≤ 100 ms | | | | |
-| T7 | 200 brokers | 400,000/s | | | | |
+| T23 | The sale | p99 ≤ 100 ms | 92,764/s commit, 2.0 million fail, and the check fails; 40,000/s pass it at a p99 of 582 ms before the faults | 1 each, distributed | 6d9062b3 | **no** |
+| T7 | 200 brokers | 400,000/s | not started, since 60 brokers did not hold that load per broker; 150,000/s pass in the simulator | | | **no** |
 | T21 | A billion keys | p99 ≤ 1.5 × an empty store's | 251 against 96 ms after a restart; 8,487 against 79 ms during a rebuild. The checks' results are unknown | 1 each | 99a55921; 6a12a649 | **no** |
 | T16 | An hour of failures | flat memory, latency and disk | not measured here | | | unknown |
 | T28 | Continuous backup | p99 ≤ 1.2 ×; recovery point ≤ 5 s; promotion ≤ 30 s | p99 90, 137 and 106 ms against 143, 104 and 94 ms, so 1.02 × by the medians; 2.1–2.3 s; 20.0–21.4 s | 3 of 15 s | 99a55921 | yes |

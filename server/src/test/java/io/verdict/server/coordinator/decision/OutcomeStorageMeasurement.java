@@ -38,8 +38,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Measures outcome storage at scale. It runs only when selected by name; journal/experiments/figures-0.1-to-0.3.md has the
- * command and the results.
+ * Measures outcome storage at scale. It runs only when selected by name;
+ * journal/experiments/figures-0.1-to-0.3.md has the command and the results.
  */
 class OutcomeStorageMeasurement {
   private static final long OUTCOME_COUNT = Long.getLong("outcomeCount", 1_000_000_000);
