@@ -29,7 +29,7 @@ Unless a row says otherwise, each run had one otherwise idle virtual machine of 
 | T23 | The sale | p99 ≤ 100 ms | 92,764/s commit, 2.0 million fail, and the check fails; 40,000/s pass it at a p99 of 582 ms before the faults | 1 each, distributed | 6d9062b3 | **no** |
 | T7 | 200 brokers | 400,000/s | not started, since 60 brokers did not hold that load per broker; 150,000/s pass in the simulator | | | **no** |
 | T21 | A billion keys | p99 ≤ 1.5 × an empty store's | 251 against 96 ms after a restart; 8,487 against 79 ms during a rebuild. The checks' results are unknown | 1 each | 99a55921; 6a12a649 | **no** |
-| T16 | An hour of failures | flat memory, latency and disk | not measured here | | | unknown |
+| T16 | An hour of failures | flat memory, latency and disk | At 5,000/s, latency, heaps and disks stayed flat, but [the check failed](independent-tests-0.4-final.md) on late answers while other work shared the cores | 1, on 5 cores | dae2772b | **no** |
 | T28 | Continuous backup | p99 ≤ 1.2 ×; recovery point ≤ 5 s; promotion ≤ 30 s | p99 90, 137 and 106 ms against 143, 104 and 94 ms, so 1.02 × by the medians; 2.1–2.3 s; 20.0–21.4 s | 3 of 15 s | 99a55921 | yes |
 | T29 | Charging | 40,000/s, at a p99 within 100 ms of the gateway's | 40,001/s; p99 254 ms against 200 ms | 1 of 10 s | 6a12a649 | yes |
 
