@@ -102,7 +102,7 @@ public record ComponentConfigs(
                     Setting.TRANSACTION_DEFERRAL_DELAY_PERCENT, BrokerConfig.NO_DEFERRAL, 100_000),
                 getBlockingTimeout(settings),
                 settings.getInteger(Setting.GATEWAY_RELAY_MIN_BROKERS, 1, Integer.MAX_VALUE)),
-        new MemoryConfig(Runtime.getRuntime().maxMemory(), Map.of()));
+        MemoryConfig.createForHeap(Runtime.getRuntime().maxMemory()));
   }
 
   private static Duration getBlockingTimeout(Settings settings) {
