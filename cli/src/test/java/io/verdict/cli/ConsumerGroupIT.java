@@ -27,6 +27,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.GroupType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupNotEmptyException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -59,7 +60,10 @@ class ConsumerGroupIT {
   void neverOmitsACommittedOffsetWhileAnotherIsPending() throws Exception {
     TopicPartition partition = clients.createTopic("pending", 1).get(0);
     Map<TopicPartition, OffsetAndMetadata> committed = Map.of(partition, new OffsetAndMetadata(40));
-    admin.alterConsumerGroupOffsets("pending", committed).all().get();
+    // As on Kafka, the coordinator may learn of a new topic after its creator.
+    await()
+        .ignoreExceptionsMatching(e -> e.getCause() instanceof UnknownTopicOrPartitionException)
+        .untilAsserted(() -> admin.alterConsumerGroupOffsets("pending", committed).all().get());
     try (var producer = clients.openTransactionalProducer("pending");
         var consumer = openConsumer("pending", "classic", Map.of())) {
       producer.beginTransaction();
