@@ -98,6 +98,12 @@ The idle node has 24 MB live, and its cache takes 13 MB more.
 
 Smaller fixed fractions were rejected: for a sum below the heap, each would have to shrink to a third.
 
+### Small heaps
+
+That first run was lucky: `HeapSaturationIT` later ended with `OutOfMemoryError` in 6 of 18 runs. The idle node's 24 MB do not shrink with the heap, so at 128 MiB they and the cache took most of the 3/8 that the total leaves.
+A heap below 256 MiB now counts as smaller by a quarter of the difference, which lowers that node's total from 80 to 60 MiB. The unchanged test then passed 18 of 18 runs, made at the same time as the others.
+No heap dump was taken, and larger heaps were not saturated in this way.
+
 ## Followers with both roles, and joining members
 
 A leader's total protects a follower only if both hold the same state. A broker without the controller role admitted all of its limits, and a controller without the

@@ -10,7 +10,6 @@ import io.verdict.server.raft.RaftConfig;
 import io.verdict.server.runtime.MemoryConfig;
 import io.verdict.server.wal.StorageConfig;
 import java.time.Duration;
-import java.util.Map;
 
 /** The sizes, limits and timeouts of a node's components. */
 public record ComponentConfigs(
