@@ -196,6 +196,8 @@ class KafkaSecurityIT {
     reader.putAll(
         Map.of(
             "group.id", "shipping", "auto.offset.reset", "earliest", "enable.auto.commit", false));
+    // The revocation must arrive while a fetch is waiting.
+    reader.put("fetch.max.wait.ms", 5_000);
     try (var consumer = clients.openConsumer(reader)) {
       assertThat(consumer.listTopics()).containsOnlyKeys("orders");
       consumer.subscribe(List.of("orders"));

@@ -398,7 +398,12 @@ final class FetchSession implements ConnectionAttachment {
   private void completeFetchIfReady() {
     PendingFetch pending = fetch;
     if (pending != null && pollAccessChange()) {
-      partitions.values().forEach(partition -> verifyWatch(partition, pending.request));
+      for (SessionPartition partition : partitions.values()) {
+        verifyWatch(partition, pending.request);
+        if (partition.error != Errors.NONE) {
+          readyPartitions.addPartition(partition);
+        }
+      }
     }
     if (pending == null || startingCount > 0) {
       return;
