@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.verdict</groupId>
     <artifactId>verdict-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>verdict-independent-check</artifactId>
   <description>A recorder and checker that share no code with bench or its history checker.</description>

@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.verdict</groupId>
     <artifactId>verdict-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>verdict-runtime</artifactId>
   <description>The interfaces to disks, worker threads and key-value stores.</description>

@@ -8,7 +8,7 @@
   <parent>
     <groupId>io.verdict</groupId>
     <artifactId>verdict-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
     <relativePath>../..</relativePath>
   </parent>
   <artifactId>verdict-checkout-example</artifactId>
@@ -18,12 +18,12 @@
     <dependency>
       <groupId>io.verdict</groupId>
       <artifactId>verdict-client</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
     </dependency>
     <dependency>
       <groupId>io.verdict</groupId>
       <artifactId>verdict-jdbc</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
     </dependency>
     <dependency>
       <groupId>org.postgresql</groupId>

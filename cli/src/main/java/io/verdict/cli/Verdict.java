@@ -15,7 +15,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "verdict",
     description = "A Kafka-compatible log in which every transaction has one final outcome.",
-    version = "verdict 0.4.0",
+    version = "verdict 0.5.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {

@@ -10,11 +10,12 @@ public final class Versions {
   public static final int V2 = 2;
   public static final int V3 = 3;
   public static final int V4 = 4;
+  public static final int V5 = 5;
 
   /** The lowest version that this release speaks and writes. It reads the data of lower ones. */
   public static final int OLDEST = V3;
 
-  public static final int LATEST = V4;
+  public static final int LATEST = V5;
 
   private Versions() {}
 }
