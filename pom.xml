@@ -197,7 +197,7 @@
       <dependency>
         <groupId>com.github.jbellis</groupId>
         <artifactId>jamm</artifactId>
-        <version>0.5.0</version>
+        <version>0.4.0</version>
       </dependency>
       <dependency>
         <groupId>org.agrona</groupId>
