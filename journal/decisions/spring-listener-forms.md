@@ -28,8 +28,8 @@ committed by different threads or at different times. Each wrapper for one combi
 
 ## Cost
 
-A record that names its own, missing output topic stops the container. Without a transactional `VerdictProducerFactory`, a listener of a refused
-form is left unchanged, and has lost the protection of release 0.3.0 against a refusal of the injected `OutcomeProducer`.
+A record that names its own, missing output topic stops the container. In release 0.4.0, a listener of a refused form was left unchanged
+without a transactional `VerdictProducerFactory`, [even if it used the injected `OutcomeProducer`](../bugs/spring/unsafe-listener-with-native-producer.md).
 
 ## Tests
 

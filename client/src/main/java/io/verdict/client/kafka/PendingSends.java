@@ -73,7 +73,6 @@ final class PendingSends {
 
   private final Deque<Send> sends = new ArrayDeque<>();
   private final Set<String> topics = new LinkedHashSet<>();
-  private volatile boolean isWriteUnacknowledged;
   private int recordCount;
   private long payloadBytes;
   private boolean isSealed;
@@ -266,12 +265,6 @@ final class PendingSends {
     completeSends(Integer.MAX_VALUE, List.of(), failure);
   }
 
-  boolean hasUnconfirmedWrite() {
-    return isWriteUnacknowledged
-        && !transaction.hasRejectedRecord()
-        && !transaction.hasMissingPartition();
-  }
-
   void checkNotInCallback() {
     if (Thread.holdsLock(callbackLock)) {
       throw new IllegalStateException("A send's callback cannot flush or end its transaction");
@@ -332,11 +325,9 @@ final class PendingSends {
         return;
       }
       endIndex = recordCount;
-      isWriteUnacknowledged = true;
       written = producer.flushTransactionAsync(transaction);
     }
     Throwable failure = awaitFailure(written);
-    isWriteUnacknowledged = failure != null;
     synchronized (this) {
       if (isSealed) {
         return;

@@ -19,7 +19,6 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
@@ -339,14 +338,6 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
   /** Returns whether to go on resolving the current transaction after {@code max.block.ms}. */
   protected boolean resolvesWithoutTimeout() {
     return false;
-  }
-
-  /**
-   * Returns a test of whether the cluster has neither acknowledged nor rejected a write that the
-   * current transaction's sends wait for. An abort does not change its result.
-   */
-  protected final BooleanSupplier trackUnconfirmedWrite() {
-    return getCurrentTransaction().sends()::hasUnconfirmedWrite;
   }
 
   /**

@@ -21,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -369,24 +368,6 @@ class VerdictKafkaProducerTest {
       written.complete(null);
 
       assertThat(send).succeedsWithin(Duration.ofSeconds(20));
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void reportsAWriteAsUnconfirmedUnlessItSucceeded(boolean isWritten) {
-    nativeProducer =
-        replaceFlush(
-            isWritten
-                ? CompletableFuture.completedFuture(null)
-                : CompletableFuture.failedFuture(new IllegalStateException("Injected")));
-    try (var producer = beginTransaction(60_000)) {
-      BooleanSupplier hasUnconfirmedWrite = producer.trackUnconfirmedWrite();
-      producer.send(RECORD);
-      assertThat(hasUnconfirmedWrite.getAsBoolean()).as("During linger.ms").isFalse();
-      producer.flush();
-      producer.abortTransaction();
-      assertThat(hasUnconfirmedWrite.getAsBoolean()).isEqualTo(!isWritten);
     }
   }
 

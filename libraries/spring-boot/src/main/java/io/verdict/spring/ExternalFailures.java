@@ -16,6 +16,7 @@ import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 import org.springframework.core.log.LogAccessor;
+import org.springframework.kafka.listener.ConsumerRecordRecoverer;
 import org.springframework.kafka.listener.ListenerUtils;
 import org.springframework.kafka.listener.MessageListenerContainer;
 import org.springframework.kafka.listener.SeekUtils;
@@ -65,6 +66,22 @@ final class ExternalFailures {
     container.stopAbnormally(() -> {});
   }
 
+  /** Returns the recoverer of a container for which the application has configured none. */
+  static ConsumerRecordRecoverer createStoppingRecoverer(MessageListenerContainer container) {
+    return (record, failure) -> {
+      stopContainer(
+          container,
+          ("Listener '%s' has failed for offset %d of %s-%d. A restart continues with that record."
+                  + " To skip or recover such records, configure a CommonErrorHandler or an"
+                  + " AfterRollbackProcessor")
+              .formatted(
+                  container.getListenerId(), record.offset(), record.topic(), record.partition()),
+          failure);
+      // After a normal return, Spring would skip the record.
+      throw new KafkaException("The record is not recovered", failure);
+    };
+  }
+
   /** Seeks to the first of {@code records} in each partition. */
   static void seekToRecords(
       Iterable<? extends ConsumerRecord<?, ?>> records, Consumer<?, ?> consumer) {
@@ -92,7 +109,7 @@ final class ExternalFailures {
           || (cause instanceof KafkaException && cause.getCause() instanceof VerdictException)
           || (cause instanceof org.apache.kafka.common.errors.TimeoutException && isTransactional)
           || ((cause instanceof TimeoutException || cause instanceof RetriableException)
-              && send.hasUnconfirmedWrite().getAsBoolean())) {
+              && send.mayHaveTimedOut())) {
         return true;
       }
     }

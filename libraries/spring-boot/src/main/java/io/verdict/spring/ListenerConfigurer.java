@@ -2,6 +2,7 @@ package io.verdict.spring;
 
 import static java.util.Objects.requireNonNull;
 
+import io.verdict.client.OutcomeProducer;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.Set;
@@ -19,6 +20,7 @@ import org.springframework.kafka.core.ProducerFactory;
 import org.springframework.kafka.event.ConsumerStartingEvent;
 import org.springframework.kafka.listener.AbstractMessageListenerContainer;
 import org.springframework.kafka.listener.ConcurrentMessageListenerContainer;
+import org.springframework.kafka.listener.DefaultAfterRollbackProcessor;
 import org.springframework.kafka.listener.MessageListenerContainer;
 import org.springframework.kafka.retrytopic.ListenerContainerFactoryConfigurer;
 import org.springframework.kafka.retrytopic.RetryTopicConfigurer;
@@ -35,6 +37,9 @@ final class ListenerConfigurer
   /** Until then, another bean may still correct an unsafe container. */
   private volatile boolean isContextStarted;
 
+  /** A lookup by type would create the lazy bean. */
+  private volatile boolean hasNativeProducer;
+
   ListenerConfigurer(ListableBeanFactory beans, Set<String> unmanagedIds) {
     this.beans = beans;
     this.unmanagedIds = unmanagedIds;
@@ -48,6 +53,11 @@ final class ListenerConfigurer
       configureRetryTopics(retryTopics);
     } else if (bean instanceof MessageListenerContainer container) {
       configureContainer(container);
+    } else if (bean instanceof OutcomeProducer<?, ?>) {
+      hasNativeProducer = true;
+      if (isContextStarted) {
+        streamContainers().filter(MessageListenerContainer::isRunning).forEach(this::stopIfUnsafe);
+      }
     }
     return bean;
   }
@@ -56,10 +66,7 @@ final class ListenerConfigurer
   @Override
   public void start() {
     isContextStarted = true;
-    for (var registry : listSingletons(KafkaListenerEndpointRegistry.class)) {
-      registry.getListenerContainers().forEach(this::configureContainer);
-    }
-    listSingletons(MessageListenerContainer.class).forEach(this::configureContainer);
+    streamContainers().forEach(this::configureContainer);
   }
 
   @Override
@@ -81,8 +88,11 @@ final class ListenerConfigurer
    */
   @Override
   public void onApplicationEvent(ConsumerStartingEvent event) {
-    if (!(event.getContainer(Object.class)
-            instanceof AbstractMessageListenerContainer<?, ?> container)
+    stopIfUnsafe(event.getContainer(Object.class));
+  }
+
+  private void stopIfUnsafe(Object candidate) {
+    if (!(candidate instanceof AbstractMessageListenerContainer<?, ?> container)
         || isUnmanaged(container)) {
       return;
     }
@@ -95,7 +105,7 @@ final class ListenerConfigurer
                   "its error handling counts an outage as a record's attempts. Call"
                       + " VerdictErrorHandler.installHandler before the container's start"));
     }
-    if (defect.isPresent() && hasTransactionalFactory()) {
+    if (defect.isPresent() && hasVerdictProducer()) {
       ExternalFailures.stopContainer(container, defect.get(), /* cause= */ null);
     }
   }
@@ -109,7 +119,7 @@ final class ListenerConfigurer
       // The application has yet to configure the container.
       VerdictErrorHandler.installRollbackHandler(container);
     } else if (ListenerForms.findDefect(container).isEmpty()
-        || (isContextStarted && hasTransactionalFactory())) {
+        || (isContextStarted && hasVerdictProducer())) {
       VerdictErrorHandler.installHandler(container);
     }
   }
@@ -120,10 +130,19 @@ final class ListenerConfigurer
         .anyMatch(id -> id != null && unmanagedIds.contains(id));
   }
 
-  private boolean hasTransactionalFactory() {
-    return listSingletons(ProducerFactory.class).stream()
-        .anyMatch(
-            factory -> factory instanceof VerdictProducerFactory && factory.transactionCapable());
+  private Stream<MessageListenerContainer> streamContainers() {
+    return Stream.concat(
+        listSingletons(KafkaListenerEndpointRegistry.class).stream()
+            .flatMap(registry -> registry.getListenerContainers().stream()),
+        listSingletons(MessageListenerContainer.class).stream());
+  }
+
+  private boolean hasVerdictProducer() {
+    return hasNativeProducer
+        || listSingletons(ProducerFactory.class).stream()
+            .anyMatch(
+                factory ->
+                    factory instanceof VerdictProducerFactory && factory.transactionCapable());
   }
 
   private <T> Collection<T> listSingletons(Class<T> type) {
@@ -140,6 +159,13 @@ final class ListenerConfigurer
             new DirectFieldAccessor(factory).getPropertyValue("containerCustomizer");
     factory.setContainerCustomizer(
         container -> {
+          if (!isUnmanaged(container)
+              && new DirectFieldAccessor(factory).getPropertyValue("afterRollbackProcessor")
+                  == null) {
+            container.setAfterRollbackProcessor(
+                new DefaultAfterRollbackProcessor<>(
+                    ExternalFailures.createStoppingRecoverer(container)));
+          }
           if (customizer != null) {
             customizer.configure(container);
           }

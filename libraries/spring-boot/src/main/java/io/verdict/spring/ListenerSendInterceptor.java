@@ -29,7 +29,8 @@ final class ListenerSendInterceptor implements MethodInterceptor {
     // Only send returns a future, and only a container with a group id commits offsets.
     if (result instanceof Future<?> send && KafkaUtils.getConsumerGroupId() != null) {
       boolean hasFailed = !awaitSuccess(send);
-      LatestSend.setCurrent(new LatestSend(() -> hasFailed, () -> null));
+      LatestSend.setCurrent(
+          new LatestSend(hasFailed || LatestSend.getCurrent().hasUncommittedOutput(), () -> null));
     }
     return result;
   }

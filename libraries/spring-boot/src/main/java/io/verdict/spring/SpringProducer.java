@@ -25,6 +25,9 @@ final class SpringProducer<K, V> extends VerdictKafkaProducer<K, V> {
 
   private volatile boolean hasConsumerOffsets;
 
+  /** Whether an enclosing or an aborted transaction of the thread had sent a record. */
+  private volatile boolean hasEarlierOutput;
+
   SpringProducer(
       Map<String, Object> properties,
       @Nullable Serializer<K> keySerializer,
@@ -43,11 +46,12 @@ final class SpringProducer<K, V> extends VerdictKafkaProducer<K, V> {
   public void beginTransaction() {
     super.beginTransaction();
     hasConsumerOffsets = false;
+    hasEarlierOutput = LatestSend.getCurrent().hasUncommittedOutput();
   }
 
   @Override
   public Future<RecordMetadata> send(ProducerRecord<K, V> record, @Nullable Callback callback) {
-    LatestSend.setCurrent(new LatestSend(trackUnconfirmedWrite(), trackRejection()));
+    LatestSend.setCurrent(new LatestSend(/* hasUncommittedOutput= */ true, trackRejection()));
     return super.send(record, callback);
   }
 
@@ -60,8 +64,8 @@ final class SpringProducer<K, V> extends VerdictKafkaProducer<K, V> {
 
   @Override
   public void commitTransaction() {
-    // From here on, the commit's outcome classifies a failure.
-    LatestSend.takeCurrent();
+    // From here on, the commit's outcome classifies a failure of this transaction.
+    LatestSend.setCurrent(new LatestSend(hasEarlierOutput, () -> null));
     try {
       super.commitTransaction();
     } catch (CommitInDoubtException inDoubt) {

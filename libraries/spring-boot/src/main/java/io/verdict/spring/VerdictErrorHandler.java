@@ -27,7 +27,8 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
 
   /**
    * Wraps the error handler and the rollback processor of a configured {@code container} before it
-   * starts. Idempotent.
+   * starts. Without transactions or a handler, the container stops instead of skipping a record.
+   * Idempotent.
    *
    * @throws IllegalStateException if its listener could skip or repeat records
    */
@@ -40,7 +41,7 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
     installRollbackHandler(container);
     CommonErrorHandler handler = container.getCommonErrorHandler();
     if (handler == null && !ListenerForms.isTransactional(container)) {
-      handler = new DefaultErrorHandler(); // As the container would choose when it starts.
+      handler = new DefaultErrorHandler(ExternalFailures.createStoppingRecoverer(container));
     }
     if (handler != null && !(handler instanceof VerdictErrorHandler)) {
       container.setCommonErrorHandler(new VerdictErrorHandler(handler, container));

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -25,6 +26,7 @@ import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
+import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.InitializingBean;
 import org.springframework.kafka.annotation.KafkaListener;
 import org.springframework.kafka.annotation.RetryableTopic;
@@ -63,7 +66,6 @@ import org.springframework.util.backoff.FixedBackOff;
 class ListenerErrorHandlerTest {
   private static final int FAILURE_COUNT = 12;
   private static final List<String> ALL_OUTPUT = List.of("order-0", "order-1", "order-2");
-  private static final List<String> SKIPPED_OUTPUT = List.of("order-0", "order-2");
   private static final List<String> RECOVERED_OUTPUT = List.of("order-0", "dead-1", "order-2");
 
   private final ListenerFixture fixture = new ListenerFixture();
@@ -129,11 +131,14 @@ class ListenerErrorHandlerTest {
 
   @ParameterizedTest
   @EnumSource
-  void skipsOrRecoversARecordAfterItsOwnFailures(Form form) throws InterruptedException {
+  void stopsAtOrRecoversARecordAfterItsOwnFailures(Form form) throws InterruptedException {
     configureForm(form);
     runListener(RecordListener.class, new IllegalStateException());
-    assertThat(fixture.outputValues)
-        .isEqualTo(form.hasRecoverer ? RECOVERED_OUTPUT : SKIPPED_OUTPUT);
+    if (form.hasRecoverer) {
+      assertThat(fixture.outputValues).isEqualTo(RECOVERED_OUTPUT);
+    } else {
+      assertStoppedAtSecondRecord();
+    }
     assertThat(attemptCount).hasValue(form.hasRecoverer ? 2 : 10);
     if (form.isTransactional && form.hasRecoverer) {
       assertThat(fixture.transactionOffsets).containsExactly(1L, 2L, 3L);
@@ -163,7 +168,7 @@ class ListenerErrorHandlerTest {
   void stopsIfASendTimesOutWhileItsTopicIsMissing(Form form) throws InterruptedException {
     configureForm(form);
     var rejection = new UnknownTopicOrPartitionException("Missing");
-    onFailure = () -> LatestSend.setCurrent(new LatestSend(() -> false, () -> rejection));
+    onFailure = () -> LatestSend.setCurrent(new LatestSend(false, () -> rejection));
     runListener(RecordListener.class, createSendTimeout());
     assertStoppedAtSecondRecord();
   }
@@ -183,7 +188,7 @@ class ListenerErrorHandlerTest {
   void stopsWithoutTransactionsIfTheDeadLetterTopicIsMissing() throws InterruptedException {
     configureForm(Form.PLAIN_SEEKING_HANDLER);
     // Each redelivery sends its output, which replaces the recoverer's send as the latest one.
-    onFailure = () -> LatestSend.setCurrent(new LatestSend(() -> false, () -> null));
+    onFailure = () -> LatestSend.setCurrent(new LatestSend(false, () -> null));
     onRecovery = ListenerErrorHandlerTest::failSendToMissingTopic;
     runListener(RecordListener.class, new IllegalStateException());
     assertAll(() -> assertThat(fixture.getContainer().isRunning()).isFalse());
@@ -191,17 +196,74 @@ class ListenerErrorHandlerTest {
 
   private static void failSendToMissingTopic() {
     var rejection = new UnknownTopicOrPartitionException("Missing");
-    LatestSend.setCurrent(new LatestSend(() -> false, () -> rejection));
+    LatestSend.setCurrent(new LatestSend(false, () -> rejection));
     throw new IllegalStateException("The send failed");
   }
 
-  @ParameterizedTest
-  @CsvSource({"true, 3", "false, 2"})
-  void skipsARecordAfterTimeoutsOnlyWithoutAnUnconfirmedWrite(
-      boolean hasUnconfirmedWrite, int expectedCount) throws InterruptedException {
-    onFailure = () -> LatestSend.setCurrent(new LatestSend(() -> hasUnconfirmedWrite, () -> null));
+  @Test
+  void skipsARecordIfTheApplicationHasChosenSpringsProcessor() throws InterruptedException {
+    fixture.enableTransactions();
+    fixture.factory.setAfterRollbackProcessor(new DefaultAfterRollbackProcessor<>());
+    runListener(RecordListener.class, new IllegalStateException());
+    assertThat(fixture.outputValues).containsExactly("order-0", "order-2");
+  }
+
+  @Test
+  void recoversARecordAfterATimeoutWithoutASend() throws InterruptedException {
+    configureForm(Form.SEEKING_HANDLER);
     runListener(RecordListener.class, createSendTimeout());
-    assertThat(fixture.outputValues).hasSize(expectedCount);
+    assertThat(fixture.outputValues).isEqualTo(RECOVERED_OUTPUT);
+  }
+
+  /** The write is acknowledged, and a compensation may commit, before the listener rethrows. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void redeliversARecordWhoseSendWasAcknowledgedAfterItsTimeout(boolean commitsCompensation)
+      throws InterruptedException {
+    configureForm(Form.SEEKING_HANDLER);
+    try (var producer = createMockedProducer();
+        var compensator = createMockedProducer()) {
+      onFailure =
+          () -> {
+            producer.beginTransaction();
+            var unused = producer.send(new ProducerRecord<>("charges", "late"));
+            producer.flush();
+            if (commitsCompensation) {
+              compensator.beginTransaction();
+              unused = compensator.send(new ProducerRecord<>("audit", "timeout"));
+              compensator.commitTransaction();
+            }
+            producer.abortTransaction();
+          };
+      runListener(RecordListener.class, createSendTimeout());
+    }
+    assertThat(fixture.outputValues).isEqualTo(ALL_OUTPUT);
+  }
+
+  @Test
+  void recoversARecordAfterATimeoutThatFollowsItsCommit() throws InterruptedException {
+    configureForm(Form.PLAIN_SEEKING_HANDLER);
+    try (var producer = createMockedProducer()) {
+      onFailure =
+          () -> {
+            producer.beginTransaction();
+            var unused = producer.send(new ProducerRecord<>("charges", "committed"));
+            producer.commitTransaction();
+          };
+      runListener(RecordListener.class, createSendTimeout());
+    }
+    assertThat(fixture.outputValues).isEqualTo(RECOVERED_OUTPUT);
+  }
+
+  private static SpringProducer<String, String> createMockedProducer() {
+    var producer =
+        new SpringProducer<>(
+            Map.of("bootstrap.servers", "127.0.0.1:9092", "transactional.id", "checkout-0"),
+            new StringSerializer(),
+            new StringSerializer());
+    // This replaces initTransactions, which would connect.
+    new DirectFieldAccessor(producer).setPropertyValue("producer", new MockVerdictProducer<>());
+    return producer;
   }
 
   @ParameterizedTest

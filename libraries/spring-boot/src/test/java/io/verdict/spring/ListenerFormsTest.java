@@ -5,6 +5,7 @@ import static io.verdict.spring.ListenerFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.verdict.client.MockVerdictProducer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -246,6 +247,31 @@ class ListenerFormsTest {
     fixture.startContext();
     fixture.waitForInputEnd();
     assertThat(fixture.consumerCommitOffsets).containsExactly(3L);
+  }
+
+  @Test
+  void refusesAnUnsafeFormBesideANativeProducer() {
+    fixture.producerProperties.clear();
+    fixture.context.registerBean(MockVerdictProducer.class);
+    fixture.context.register(BatchListener.class);
+    assertThatThrownBy(fixture::startContext)
+        .rootCause()
+        .hasMessageContaining("container without transactions");
+  }
+
+  @Test
+  void stopsAnUnsafeFormWhenANativeProducerIsCreatedLater() throws InterruptedException {
+    fixture.producerProperties.clear();
+    fixture.context.registerBean(
+        MockVerdictProducer.class, definition -> definition.setLazyInit(true));
+    fixture.context.register(BatchListener.class);
+    fixture.startContext();
+    fixture.waitForInputEnd();
+    assertThat(fixture.getContainer().isRunning()).isTrue();
+
+    fixture.context.getBean(MockVerdictProducer.class);
+
+    assertThat(fixture.getContainer().isRunning()).isFalse();
   }
 
   @Test
