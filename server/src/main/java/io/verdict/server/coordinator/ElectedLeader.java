@@ -16,9 +16,14 @@ import java.util.Set;
  *
  * @param inheritedIds the transactions that the inherited entries decide
  * @param inheritedKeys the keys that they commit or close
+ * @param inheritedKeyHorizonMillis their latest key horizon, by which the store may already have
+ *     dropped keys
  */
 record ElectedLeader(
-    ShardLeader leader, Set<TransactionId> inheritedIds, Set<String> inheritedKeys) {
+    ShardLeader leader,
+    Set<TransactionId> inheritedIds,
+    Set<String> inheritedKeys,
+    long inheritedKeyHorizonMillis) {
 
   /** Returns whether no record of {@code tail} bears on more than one transaction and its key. */
   static boolean canFollow(UnappliedTail tail) {
@@ -37,7 +42,9 @@ record ElectedLeader(
   static ElectedLeader createForTail(ShardLeader leader, UnappliedTail tail) {
     Set<TransactionId> ids = new HashSet<>();
     Set<String> keys = new HashSet<>();
+    long keyHorizonMillis = 0;
     for (StateLogEntry entry : tail.entries()) {
+      keyHorizonMillis = Math.max(keyHorizonMillis, entry.keyHorizonMillis());
       for (LoggedCommit commit : entry.listCommits()) {
         ids.add(commit.transactionId());
         if (commit.idempotencyKey() != null) {
@@ -47,7 +54,7 @@ record ElectedLeader(
     }
     tail.findRecords(StateRecord.Abort.class).forEach(abort -> ids.add(abort.transactionId()));
     tail.findRecords(StateRecord.KeyClosure.class).forEach(closure -> keys.add(closure.key()));
-    return new ElectedLeader(leader, ids, keys);
+    return new ElectedLeader(leader, ids, keys, keyHorizonMillis);
   }
 
   /** Returns whether {@code request} is a commit or an abort that may be handled now. */
@@ -63,7 +70,13 @@ record ElectedLeader(
       return false;
     }
     return request instanceof TransactionRequest.Commit commit
-        ? !commit.awaitsInquiry() && !inheritedKeys.contains(commit.idempotencyKey())
+        ? !commit.awaitsInquiry() && canJudgeKey(commit, state)
         : request instanceof TransactionRequest.Abort;
+  }
+
+  /** A key's age is compared with the applied horizon, so that must be the latest one. */
+  private boolean canJudgeKey(TransactionRequest.Commit commit, ShardState state) {
+    return !inheritedKeys.contains(commit.idempotencyKey())
+        && (commit.keyAge() == null || inheritedKeyHorizonMillis <= state.getKeyHorizonMillis());
   }
 }

@@ -1,5 +1,8 @@
 package io.verdict.server.coordinator.key;
 
+import io.verdict.protocol.message.RaftMessage;
+import io.verdict.protocol.message.Message;
+import io.verdict.server.coordinator.SimulatedControllers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -130,6 +133,41 @@ class KeyRetentionTest extends CoordinatorFixture {
     assertThat(responses.get(0).error()).isEqualTo(ErrorCode.EXPIRED);
     assertThat(getStatus(retry).decision().isCommitted()).isFalse();
     assertThat(lookupKey(KEY).state()).isEqualTo(KeyState.NOT_FOUND);
+  }
+
+  /** The store drops keys before the commit index of the entry with their horizon is durable. */
+  @Test
+  void leaderThatInheritsTheKeyHorizonRefusesAnExpiredKey() {
+    startCluster(StorageConfig.TINY, PERMANENT_CONFIG);
+    int oldKeyCount = 8_000;
+    commitKey(KEY);
+    IntStream.range(0, oldKeyCount).forEach(number -> commitKey("old-" + number));
+    simulator.runFor(Duration.ofSeconds(100));
+    TransactionId retry = createId(KEY_SHARD, nextSequences[KEY_SHARD]);
+    KeyAge age = new KeyAge(0, producer.logTimesMillis()[KEY_SHARD]);
+    Message request = new CommitWithDeadline(createCommit(retry, KEY), age, Long.MAX_VALUE);
+
+    cluster.setConfig(CONFIG);
+    cluster.restartAllAfterPowerLoss();
+    simulator.runUntil(
+        () -> cluster.hosts.stream().allMatch(host -> host.stores.getEntryCount() < oldKeyCount / 4),
+        SimulatedControllers.TIMEOUT);
+    cluster.setConfig(PERMANENT_CONFIG);
+    cluster.restartAllAfterPowerLoss();
+    // The store then answers before the term's first entry commits.
+    simulator
+        .getNetwork()
+        .setInterceptor(
+            (source, target, message) -> message instanceof RaftMessage ? 30_000_000 : 0);
+    client.received().clear();
+    for (int attemptIndex = 0; attemptIndex < 500; attemptIndex++) {
+      cluster.hosts.forEach(host -> cluster.sendMessages(client, host, KEY_SHARD, request));
+      simulator.runFor(Duration.ofMillis(10));
+    }
+
+    assertThat(getStatus(retry).decision().isCommitted()).isFalse();
+    assertThat(client.getReceived(TransactionStatus.class))
+        .anyMatch(status -> status.error() == ErrorCode.EXPIRED);
   }
 
   @Test
