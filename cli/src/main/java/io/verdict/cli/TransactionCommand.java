@@ -109,7 +109,7 @@ final class TransactionCommand {
       KeyHandle handle = null;
       if (key != null && clusterId != null) {
         keyOptions.checkUnambiguous(key, clusterId);
-        handle = KeyHandle.createWithoutLogTime(clusterId, key);
+        handle = KeyHandle.createWithoutLogTime(clusterId, key, keyCreationTime != null);
       }
       // Another instance may have committed the key, so a key is never merely refused.
       return new OutcomeReport(key == null ? Answer.REFUSED : Answer.UNKNOWN)

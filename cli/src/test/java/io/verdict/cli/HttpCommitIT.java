@@ -171,6 +171,21 @@ class HttpCommitIT {
             .runClientCommand("txn", "commit", "--key=during-outage", "--record=orders:k:v")
             .output();
 
+    // Only a handle with a creation time is compared with a key cutover.
+    String creationTime = "2020-01-31T09:30:00Z";
+    Reply dated =
+        probe.postCommit(
+            "{'key': 'dated', 'key_created_at': '%s', 'records': [{%s}]}"
+                .formatted(creationTime, ORDER)
+                .replace('\'', '"'));
+    assertThat(KeyHandle.parse(dated.getField("handle")).hasCreationTime()).isTrue();
+    assertThat(
+            cluster
+                .runClientCommand(
+                    "txn", "commit", "--key=dated", "--key-created-at=" + creationTime, "--record=orders:k:v")
+                .output())
+        .contains("handle: " + dated.getField("handle"));
+
     assertUnknown(uncommitted, "UNAVAILABLE");
     await("a refusal that does not wait for the producer")
         .atMost(TIMEOUT)

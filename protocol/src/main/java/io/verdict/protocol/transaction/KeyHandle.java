@@ -20,10 +20,10 @@ public record KeyHandle(UUID clusterId, String key, long logTimeMillis, boolean 
 
   /**
    * Creates a handle before the key's shard has reported a log time. It is as old as the cluster,
-   * so after an expiry or a loss of keys it may get an error, but never a wrong answer.
+   * so after an expiry, a loss of keys or a cutover it may get an error, but never a wrong answer.
    */
-  public static KeyHandle createWithoutLogTime(UUID clusterId, String key) {
-    return new KeyHandle(clusterId, key, 0);
+  public static KeyHandle createWithoutLogTime(UUID clusterId, String key, boolean hasCreationTime) {
+    return new KeyHandle(clusterId, key, 0, hasCreationTime);
   }
 
   /** As {@link Handle#parse}, but also rejects a transaction handle. */

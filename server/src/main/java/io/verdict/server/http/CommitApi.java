@@ -125,7 +125,7 @@ final class CommitApi {
         // A handle without a log time is safe for a key of any age.
       }
     }
-    return KeyHandle.createWithoutLogTime(node.getIdentity().clusterId(), commit.key());
+    return KeyHandle.createWithoutLogTime(node.getIdentity().clusterId(), commit.key(), commit.keyCreationTime() != null);
   }
 
   private synchronized @Nullable VerdictProducer<byte[], byte[]> findOpenProducer() {
