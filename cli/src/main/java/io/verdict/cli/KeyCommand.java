@@ -36,8 +36,8 @@ final class KeyCommand {
       @Option(
               names = "--exact",
               description =
-                  "Accept keys that start or end with whitespace, quotes or punctuation, or have"
-                      + " invisible characters.")
+                  "Take each line as a key, even if it looks like a header or several columns, or has"
+                      + " whitespace, quotes, surrounding punctuation or invisible characters.")
           boolean isExact,
       @Mixin ClientOptions client,
       @Mixin OutputOptions output)
@@ -46,12 +46,13 @@ final class KeyCommand {
       throw new IllegalArgumentException(
           file + " must be a regular file, because it is read twice");
     }
-    readKeys(file, isExact, key -> {});
+    KeyFile keys = new KeyFile(file, isExact);
+    keys.readKeys(key -> {});
     try (var producer =
         VerdictProducer.open(
             client.readProperties(), new ByteArraySerializer(), new ByteArraySerializer())) {
       KeyImporter importer = new KeyImporter(producer);
-      readKeys(file, isExact, importer::addKey);
+      keys.readKeys(importer::addKey);
       KeyImporter.Report report = importer.finishImport();
       output.printReport(report, report::formatText);
       return report.closedCount() == 0 ? ExitCode.SUCCESS : ExitCode.ABORTED;
@@ -86,30 +87,5 @@ final class KeyCommand {
     output.printReport(
         new CutoverReport(time.toString()),
         () -> "Unstored keys that were created before %s now get EXPIRED.".formatted(time));
-  }
-
-  private static void readKeys(Path file, boolean isExact, Consumer<String> action)
-      throws IOException {
-    long lineNumber = 0;
-    try (BufferedReader reader = Files.newBufferedReader(file)) {
-      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-        String key = ++lineNumber == 1 ? line.replaceFirst("^\uFEFF", "") : line;
-        if (key.isEmpty()) {
-          continue;
-        }
-        Limits.checkKey("The key on line " + lineNumber, key);
-        if (!isExact && !PastedText.stripDelimiters(key).equals(key)) {
-          throw new IllegalArgumentException(
-              "Line %d has the key %s, which is another key than %s; correct it, or add --exact"
-                  .formatted(
-                      lineNumber,
-                      PastedText.formatVisibly(key),
-                      PastedText.formatVisibly(PastedText.stripDelimiters(key))));
-        }
-        action.accept(key);
-      }
-    } catch (CharacterCodingException notText) {
-      throw new IllegalArgumentException(file + " is not UTF-8", notText);
-    }
   }
 }
