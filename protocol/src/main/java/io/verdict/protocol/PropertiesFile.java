@@ -17,7 +17,9 @@ public final class PropertiesFile {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   private static final Pattern QUOTES_OR_COMMENT =
-      Pattern.compile("^[\"'`„‚\\p{Pi}\\p{Pf}]|[\\p{Pi}\\p{Pf}]$|\\s(#|//)");
+      Pattern.compile("^[\"'`„‚\\p{Pi}\\p{Pf}]|[\\p{Pi}\\p{Pf}]$|\\s(#|!|//|--|/\\*|<!--)|(#|!|//)\\s");
+  private static final Pattern SEMICOLON_COMMENT = Pattern.compile("\\s;|;\\s");
+  private static final Pattern PRINCIPAL_LIST_KEY = Pattern.compile("\\.(users|principals)$");
   private static final Pattern VARIABLE = Pattern.compile("\\$\\{[A-Za-z_][^}]*}");
   private static final Pattern SECRET_KEY = Pattern.compile("password|secret|jaas");
 
@@ -66,7 +68,8 @@ public final class PropertiesFile {
           "%s has a variable in the value of '%s'; the format does not expand variables"
               .formatted(file, name));
     }
-    if (QUOTES_OR_COMMENT.matcher(value).find()) {
+    if (QUOTES_OR_COMMENT.matcher(value).find()
+        || (SEMICOLON_COMMENT.matcher(value).find() && !PRINCIPAL_LIST_KEY.matcher(name).find())) {
       throw new IllegalArgumentException(
           "%s has quotes around or a comment after the value of '%s'; the format supports neither"
               .formatted(file, name));

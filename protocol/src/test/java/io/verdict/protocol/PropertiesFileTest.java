@@ -1,5 +1,6 @@
 package io.verdict.protocol;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -25,6 +26,15 @@ class PropertiesFileTest {
         "„data“",
         "\"data",
         "/data // SSD",
+        "/data// SSD",
+        "/data# SSD",
+        "/data ; SSD",
+        "/data; SSD",
+        "/data ;SSD",
+        "/data ! SSD",
+        "/data -- SSD",
+        "/data /* SSD */",
+        "/data <!-- SSD -->",
         "${DATA_DIR}/v"
       })
   void rejectsQuotesVariablesAndCommentsExceptInSecrets(String value) throws IOException {
@@ -38,6 +48,11 @@ class PropertiesFileTest {
   @ValueSource(strings = {"/data#1", "/operator's data", "User:O=\"Tovana, Inc.\""})
   void keepsTheseCharactersInsideAValue(String value) throws IOException {
     assertThat(readEntries("name=" + value)).containsValue(value);
+  }
+
+  @Test
+  void keepsSemicolonsBetweenPrincipals() throws IOException {
+    assertThat(readEntries("super.users=User:a ; User:b")).containsValue("User:a ; User:b");
   }
 
   private Map<String, String> readEntries(String text) throws IOException {

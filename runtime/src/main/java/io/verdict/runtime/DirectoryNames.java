@@ -8,14 +8,14 @@ import java.util.regex.Pattern;
 /** Keeps a node from starting empty in a directory that a shell or a template failed to name. */
 public final class DirectoryNames {
   private static final Pattern UNEXPANDED =
-      Pattern.compile("^~|[$\"`<>{}„\\p{Pi}\\p{Pf}\\p{C}]|%\\w+%|^['\\p{Z}]|[',;\\p{Z}]$");
+      Pattern.compile("^~|[#;!$\"`<>{}„\\p{Pi}\\p{Pf}\\p{C}]|%\\w+%|^['\\p{Z}]|[',\\p{Z}]$");
 
   private DirectoryNames() {}
 
   /**
    * Checks the names of {@code directory} and of its parents that do not exist yet.
    *
-   * @throws IllegalArgumentException if one of the new names has quotes or variable syntax
+   * @throws IllegalArgumentException if one of the new names has quotes, variable syntax or a comment character
    */
   public static void checkNewNames(Path directory) {
     for (Path absent = directory;

@@ -22,7 +22,10 @@ class DirectoryNamesTest {
         "<dir>",
         "\"data\"",
         "'data'",
-        "data;"
+        "data;",
+"data#NVMe",
+"data;NVMe",
+"data!NVMe"
       })
   void usesAnUnexpandedNameOnlyIfItExists(String name, @TempDir Path parent) throws IOException {
     Path directory = parent.resolve(name).resolve("verdict");
