@@ -182,7 +182,11 @@ class HttpCommitIT {
     assertThat(
             cluster
                 .runClientCommand(
-                    "txn", "commit", "--key=dated", "--key-created-at=" + creationTime, "--record=orders:k:v")
+                    "txn",
+                    "commit",
+                    "--key=dated",
+                    "--key-created-at=" + creationTime,
+                    "--record=orders:k:v")
                 .output())
         .contains("handle: " + dated.getField("handle"));
 

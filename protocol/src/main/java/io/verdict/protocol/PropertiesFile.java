@@ -17,7 +17,8 @@ public final class PropertiesFile {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   private static final Pattern QUOTES_OR_COMMENT =
-      Pattern.compile("^[\"'`„‚\\p{Pi}\\p{Pf}]|[\\p{Pi}\\p{Pf}]$|\\s(#|!|//|--|/\\*|<!--)|(#|!|//)\\s");
+      Pattern.compile(
+          "^[\"'`„‚\\p{Pi}\\p{Pf}]|[\\p{Pi}\\p{Pf}]$|\\s(#|!|//|--|/\\*|<!--)|(#|!|//)\\s");
   private static final Pattern SEMICOLON_COMMENT = Pattern.compile("\\s;|;\\s");
   private static final Pattern PRINCIPAL_LIST_KEY = Pattern.compile("\\.(users|principals)$");
   private static final Pattern VARIABLE = Pattern.compile("\\$\\{[A-Za-z_][^}]*}");

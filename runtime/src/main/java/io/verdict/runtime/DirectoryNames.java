@@ -15,7 +15,8 @@ public final class DirectoryNames {
   /**
    * Checks the names of {@code directory} and of its parents that do not exist yet.
    *
-   * @throws IllegalArgumentException if one of the new names has quotes, variable syntax or a comment character
+   * @throws IllegalArgumentException if one of the new names has quotes, variable syntax or a
+   *     comment character
    */
   public static void checkNewNames(Path directory) {
     for (Path absent = directory;

@@ -23,9 +23,9 @@ class DirectoryNamesTest {
         "\"data\"",
         "'data'",
         "data;",
-"data#NVMe",
-"data;NVMe",
-"data!NVMe"
+        "data#NVMe",
+        "data;NVMe",
+        "data!NVMe"
       })
   void usesAnUnexpandedNameOnlyIfItExists(String name, @TempDir Path parent) throws IOException {
     Path directory = parent.resolve(name).resolve("verdict");

@@ -8,7 +8,9 @@ import io.verdict.client.ToolRequests;
 import io.verdict.client.Transaction;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.LossMessage.DeclareKeyCutover;
 import io.verdict.protocol.transaction.KeyState;
+import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,6 +104,26 @@ class KeyCutoverTest {
     declareCutover(creationTime.minusSeconds(60));
 
     assertThat(clients.commitKey(producer, "order", creationTime)).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void delayedDeclarationDoesNotReplaceALaterOne() {
+    Instant creationTime = clients.getNow().minusSeconds(60);
+    Duration delay = Duration.ofSeconds(30);
+    OutcomeClients abandoned = new OutcomeClients(scenario);
+    SimulatedNetwork network = scenario.context.simulator.getNetwork();
+    network.setInterceptor(
+        (source, target, message) -> message instanceof DeclareKeyCutover ? delay.toNanos() : 0);
+    var unused =
+        new ToolRequests(abandoned.admin).declareKeyCutoverAsync(creationTime.minusSeconds(3_600));
+    scenario.runFor(Duration.ofSeconds(1));
+    network.setInterceptor((source, target, message) -> 0);
+    abandoned.admin.close();
+
+    declareCutover(clients.getNow());
+    scenario.runFor(delay.multipliedBy(2));
+
+    clients.assertWithheld(producer, "order", creationTime, ErrorCode.EXPIRED);
   }
 
   private void declareCutover(Instant time) {

@@ -18,10 +18,23 @@ public sealed interface LossMessage extends Message {
   @Tag(2)
   record AcknowledgeLoss(long requestId, int shard, long lossId) implements LossMessage {}
 
-  /** Answers both requests; {@code loss} is null if the shard has declared none. */
+  /**
+   * Answers both requests; {@code loss} is null if the shard has declared none.
+   *
+   * @param conflictingCutoverCount the shard's number of cutovers, if a {@link DeclareKeyCutover}
+   *     expected another and therefore had no effect
+   */
   @Tag(3)
-  record LossStatus(long requestId, ErrorCode error, @Nullable ShardLoss loss)
-      implements LossMessage {}
+  record LossStatus(
+      long requestId,
+      ErrorCode error,
+      @Nullable ShardLoss loss,
+      @TaggedField(0) @Nullable Integer conflictingCutoverCount)
+      implements LossMessage {
+    public LossStatus(long requestId, ErrorCode error, @Nullable ShardLoss loss) {
+      this(requestId, error, loss, null);
+    }
+  }
 
   /**
    * A client's first message to a node. If the node's directory has lost one of these runs, it
@@ -104,10 +117,18 @@ public sealed interface LossMessage extends Message {
 
   /**
    * Tells a shard's leader that keys older than {@code ageMillis} may have committed in another
-   * system. It needs cluster version 4. A {@link LossStatus} without a loss confirms it.
+   * system. It needs cluster version 4. A {@link LossStatus} answers it.
+   *
+   * @param expectedCutoverCount the number of earlier cutovers, so that a delayed copy cannot
+   *     replace a later one. Release 0.4 sends none
    */
   @Tag(14)
-  record DeclareKeyCutover(long requestId, int shard, long ageMillis) implements LossMessage {}
+  record DeclareKeyCutover(
+      long requestId,
+      int shard,
+      long ageMillis,
+      @TaggedField(0) @Nullable Integer expectedCutoverCount)
+      implements LossMessage {}
 
   /**
    * The history of a cluster from one recovery to the next.

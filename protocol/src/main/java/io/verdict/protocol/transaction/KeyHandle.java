@@ -22,7 +22,8 @@ public record KeyHandle(UUID clusterId, String key, long logTimeMillis, boolean 
    * Creates a handle before the key's shard has reported a log time. It is as old as the cluster,
    * so after an expiry, a loss of keys or a cutover it may get an error, but never a wrong answer.
    */
-  public static KeyHandle createWithoutLogTime(UUID clusterId, String key, boolean hasCreationTime) {
+  public static KeyHandle createWithoutLogTime(
+      UUID clusterId, String key, boolean hasCreationTime) {
     return new KeyHandle(clusterId, key, 0, hasCreationTime);
   }
 

@@ -8,9 +8,21 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Versions;
 import io.verdict.server.coordinator.format.StateRecord;
 import io.verdict.server.coordinator.state.LeaderLog;
+import io.verdict.server.coordinator.state.ShardState;
 
 /** Logs the operator's cutover time on a shard's leader. */
-record CutoverDeclarer(LeaderLog log, ClusterMetadata metadata) {
+final class CutoverDeclarer {
+  private final LeaderLog log;
+  private final ShardState state;
+  private final ClusterMetadata metadata;
+  private boolean hasUncommittedCutover;
+
+  CutoverDeclarer(LeaderLog log, ShardState state, ClusterMetadata metadata) {
+    this.log = log;
+    this.state = state;
+    this.metadata = metadata;
+  }
+
   void handleRequest(Connection connection, DeclareKeyCutover request) {
     ErrorCode error =
         metadata.getClusterVersion() < Versions.V4
@@ -20,8 +32,22 @@ record CutoverDeclarer(LeaderLog log, ClusterMetadata metadata) {
       connection.send(new LossStatus(request.requestId(), error, null));
       return;
     }
+    // A count that includes an uncommitted cutover could later stand for another one.
+    if (hasUncommittedCutover) {
+      log.runAfterCommit(() -> handleRequest(connection, request));
+      return;
+    }
+    int cutoverCount = state.getKeyCutovers().getCutoverCount();
+    if (request.expectedCutoverCount() != null && request.expectedCutoverCount() != cutoverCount) {
+      connection.send(new LossStatus(request.requestId(), ErrorCode.NONE, null, cutoverCount));
+      return;
+    }
+    hasUncommittedCutover = true;
     log.appendRecord(
         new StateRecord.DeclareKeyCutover(request.ageMillis()),
-        index -> connection.send(new LossStatus(request.requestId(), ErrorCode.NONE, null)));
+        index -> {
+          hasUncommittedCutover = false;
+          connection.send(new LossStatus(request.requestId(), ErrorCode.NONE, null));
+        });
   }
 }

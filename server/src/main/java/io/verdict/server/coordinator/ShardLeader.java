@@ -77,7 +77,7 @@ record ShardLeader(
         new ProducerDirectory(state, store, log, transactions),
         new CurrentTransactionFinder(state, store, log, transactions),
         new LossAcknowledger(state, log),
-        new CutoverDeclarer(log, context.cluster().getMetadata()),
+        new CutoverDeclarer(log, state, context.cluster().getMetadata()),
         new DeletionMarker(state, log, context),
         new DecisionReader(state, store, log, replica));
   }

@@ -125,7 +125,8 @@ final class CommitApi {
         // A handle without a log time is safe for a key of any age.
       }
     }
-    return KeyHandle.createWithoutLogTime(node.getIdentity().clusterId(), commit.key(), commit.keyCreationTime() != null);
+    return KeyHandle.createWithoutLogTime(
+        node.getIdentity().clusterId(), commit.key(), commit.keyCreationTime() != null);
   }
 
   private synchronized @Nullable VerdictProducer<byte[], byte[]> findOpenProducer() {

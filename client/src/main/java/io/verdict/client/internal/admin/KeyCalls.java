@@ -15,6 +15,7 @@ import io.verdict.protocol.message.CoordinatorMessage.QueryDatedKey;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveDatedHandle;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
 import io.verdict.protocol.message.LossMessage.DeclareKeyCutover;
+import io.verdict.protocol.message.LossMessage.LossStatus;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.NodeIdentity;
@@ -60,21 +61,39 @@ public record KeyCalls(AdminSession session, Clock clock) {
             throw new IllegalStateException("A key cutover needs cluster version 4");
           }
           int shardCount = session.getDescription().shardCount();
-          long ageMillis = KeyAge.computeAgeMillis(cutoverTime, clock);
           Set<Integer> answeredShards = new HashSet<>();
           for (int shard : IntStream.range(0, shardCount).toArray()) {
-            long requestId = session.createRequestId();
-            call.sendRequest(
-                requestId,
-                GroupIds.getShardGroupId(shard),
-                NodeIdentity.NO_NODE,
-                new DeclareKeyCutover(requestId, shard, ageMillis),
-                response -> {
+            sendCutover(
+                call,
+                shard,
+                cutoverTime,
+                0,
+                () -> {
                   answeredShards.add(shard);
                   if (answeredShards.size() == shardCount) {
                     call.complete(true);
                   }
                 });
+          }
+        });
+  }
+
+  /** Only a call that is still running repeats a conflicting request, with the shard's count. */
+  private void sendCutover(
+      Call<?> call, int shard, Instant cutoverTime, int expectedCount, Runnable onDeclared) {
+    long requestId = session.createRequestId();
+    long ageMillis = KeyAge.computeAgeMillis(cutoverTime, clock);
+    call.sendRequest(
+        requestId,
+        GroupIds.getShardGroupId(shard),
+        NodeIdentity.NO_NODE,
+        new DeclareKeyCutover(requestId, shard, ageMillis, expectedCount),
+        response -> {
+          Integer conflictingCount = ((LossStatus) response).conflictingCutoverCount();
+          if (conflictingCount == null) {
+            onDeclared.run();
+          } else {
+            sendCutover(call, shard, cutoverTime, conflictingCount, onDeclared);
           }
         });
   }

@@ -32,6 +32,10 @@ public final class KeyCutovers {
     cutovers.add(cutover);
   }
 
+  public int getCutoverCount() {
+    return cutovers.size();
+  }
+
   public @Nullable Cutover getLastCutover() {
     return findLastCutoverBefore(Long.MAX_VALUE);
   }

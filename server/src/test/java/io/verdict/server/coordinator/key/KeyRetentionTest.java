@@ -1,8 +1,5 @@
 package io.verdict.server.coordinator.key;
 
-import io.verdict.protocol.message.RaftMessage;
-import io.verdict.protocol.message.Message;
-import io.verdict.server.coordinator.SimulatedControllers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -11,12 +8,15 @@ import io.verdict.protocol.message.CoordinatorMessage.CommitWithDeadline;
 import io.verdict.protocol.message.CoordinatorMessage.KeyStatus;
 import io.verdict.protocol.message.CoordinatorMessage.QueryDatedKey;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.transaction.KeyAge;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.CoordinatorConfig;
 import io.verdict.server.coordinator.CoordinatorFixture;
+import io.verdict.server.coordinator.SimulatedControllers;
 import io.verdict.server.coordinator.SimulatedControllers.ControllerHost;
 import io.verdict.server.coordinator.state.KeyRateMeter;
 import io.verdict.server.wal.StorageConfig;
@@ -150,7 +150,8 @@ class KeyRetentionTest extends CoordinatorFixture {
     cluster.setConfig(CONFIG);
     cluster.restartAllAfterPowerLoss();
     simulator.runUntil(
-        () -> cluster.hosts.stream().allMatch(host -> host.stores.getEntryCount() < oldKeyCount / 4),
+        () ->
+            cluster.hosts.stream().allMatch(host -> host.stores.getEntryCount() < oldKeyCount / 4),
         SimulatedControllers.TIMEOUT);
     cluster.setConfig(PERMANENT_CONFIG);
     cluster.restartAllAfterPowerLoss();
