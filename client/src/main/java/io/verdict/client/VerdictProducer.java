@@ -160,6 +160,11 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
     return session.nodeAddresses.stream().map(Address::toString).toList();
   }
 
+  /** Returns {@code commit.timeout.ms}. */
+  public Duration getCommitTimeout() {
+    return Duration.ofNanos(commitTimeoutNanos);
+  }
+
   /** Returns the id of the cluster, which is part of every handle. */
   public UUID getClusterId() {
     return registry.clusterId;
