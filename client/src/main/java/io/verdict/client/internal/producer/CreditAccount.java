@@ -1,5 +1,6 @@
 package io.verdict.client.internal.producer;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.timing.CreditTiming;
@@ -89,7 +90,7 @@ final class CreditAccount {
   private long overloadEndNanos = Long.MIN_VALUE;
 
   /** The credit that is left during an overload, and otherwise the maximum. */
-  private volatile long availableBytes = Long.MAX_VALUE;
+  private final AtomicLong availableBytes = new AtomicLong(Long.MAX_VALUE);
 
   private volatile boolean hasRefused;
 
@@ -247,15 +248,15 @@ final class CreditAccount {
         scope == Scope.DESTINATION
             ? 0
             : getThroughput() * (double) timing.getOverloadWaitNanos(creditNanos) / 2;
-    availableBytes =
+    availableBytes.set(
         isOverloaded()
             ? (long) Math.ceil(limitBytes + queueBytes - inFlightBytes - debtBytes) - waitingBytes
-            : Long.MAX_VALUE;
+            : Long.MAX_VALUE);
   }
 
   /** Returns whether a call must be refused now, and then prolongs the overload. */
   boolean isRefusing() {
-    boolean isRefusing = availableBytes <= 0;
+    boolean isRefusing = availableBytes.get() <= 0;
     if (isRefusing && !hasRefused) {
       hasRefused = true;
     }
@@ -263,11 +264,12 @@ final class CreditAccount {
   }
 
   /**
-   * Lets {@link #isRefusing} see a call before the event loop does. A lost update only moves a
-   * refusal to the loop.
+   * Lets {@link #isRefusing} see a call before the event loop does. It must not overwrite the end
+   * of an overload, which is published only once.
    */
-  @SuppressWarnings("NonAtomicVolatileUpdate")
   void reserveCredit(long costBytes) {
-    availableBytes -= costBytes;
+    if (availableBytes.get() != Long.MAX_VALUE) {
+      availableBytes.addAndGet(-costBytes);
+    }
   }
 }
