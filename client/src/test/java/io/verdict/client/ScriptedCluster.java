@@ -289,6 +289,8 @@ public final class ScriptedCluster implements ConnectionHandler {
       connection.send(openProducer(open));
     } else if (message instanceof BrokerMessage.Write write) {
       connection.send(appendWrite(write, error));
+    } else if (message instanceof BrokerMessage.WriteOffsets offsets) {
+      connection.send(new BrokerMessage.WriteOffsetsResponse(offsets.requestId(), error, ""));
     } else if (message instanceof CoordinatorMessage.CommitTransaction commit) {
       if (error == ErrorCode.NONE) {
         decisions.computeIfAbsent(commit.transactionId(), id -> decideCommit(commit));

@@ -89,11 +89,6 @@ public record GroupOffsets(
     return parts;
   }
 
-  boolean overlaps(GroupOffsets other) {
-    return member.groupId().equals(other.member.groupId())
-        && !Collections.disjoint(offsets.keySet(), other.offsets.keySet());
-  }
-
   WriteOffsets createRequest(long requestId, TransactionId transactionId, int timeoutMillis) {
     List<ConsumerOffset> entries = new ArrayList<>();
     offsets.forEach(

@@ -24,7 +24,7 @@ final class OffsetSender {
   private final GatewayClient view;
   private final Listener listener;
 
-  /** By request id. A write stays here until its transaction has an outcome. */
+  /** By request id. A write is removed at the next tick after it has ended. */
   private final Map<Long, OffsetWrite> writes = new LinkedHashMap<>();
 
   private long nextRequestId;
@@ -72,25 +72,7 @@ final class OffsetSender {
     this.listener = listener;
   }
 
-  /**
-   * Refuses offsets that overlap those of another undecided transaction. If that one aborted and
-   * this one committed, the group would skip the input of the aborted one.
-   */
   void addWrite(TransactionState transaction, GroupOffsets offsets) {
-    if (transaction.getOutcome() != null) {
-      return;
-    }
-    removeDecidedWrites();
-    for (OffsetWrite other : writes.values()) {
-      if (other.transaction != transaction && other.offsets.overlaps(offsets)) {
-        listener.onOffsetsFailed(
-            transaction,
-            "Transaction "
-                + other.transaction
-                + " has offsets for the same partition, and no outcome yet");
-        return;
-      }
-    }
     OffsetWrite write = new OffsetWrite(nextRequestId++, transaction, offsets);
     writes.put(write.requestId, write);
     view.retries.startRequest(write);
@@ -116,10 +98,10 @@ final class OffsetSender {
     }
   }
 
-  void removeDecidedWrites() {
+  void removeEndedWrites() {
     for (Iterator<OffsetWrite> iterator = writes.values().iterator(); iterator.hasNext(); ) {
       OffsetWrite write = iterator.next();
-      if (write.transaction.getOutcome() != null) {
+      if (!write.isPending()) {
         view.retries.removeRequest(write);
         iterator.remove();
       }

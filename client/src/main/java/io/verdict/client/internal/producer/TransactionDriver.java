@@ -208,7 +208,7 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
     if (transactions.isEmpty()) {
       writeSender.leaders.closeIfUnused(nowNanos);
     }
-    offsetSender.removeDecidedWrites();
+    offsetSender.removeEndedWrites();
     closedKeys.removeEndedCalls();
     processFlushes();
     retryCalls();
@@ -349,6 +349,13 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
           Unknown.Reason.REJECTED,
           "The transaction exceeds the limit of " + Limits.MAX_TRANSACTION_BYTES + " bytes");
       return;
+    }
+    if (flush.commit() && !transaction.getOffsets().isEmpty()) {
+      String conflict = registry.offsetOrder.findConflict(transaction);
+      if (conflict != null) {
+        onOffsetsFailed(transaction, conflict);
+        return;
+      }
     }
     List<Write> writes = partitioner.createWrites(transaction, flush.records());
     if (!addParticipants(transaction, writes)) {
@@ -591,6 +598,9 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
     releaseCredit(transaction, /* isAnswered= */ true);
     decisions.finishRequest(transaction);
     registry.removeTransaction(transaction);
+    if (!transaction.getOffsets().isEmpty()) {
+      registry.offsetOrder.removeTransaction(transaction);
+    }
   }
 
   private void releaseCredit(TransactionState transaction, boolean isAnswered) {

@@ -52,6 +52,7 @@ final class TransactionRegistry {
   public final UUID clusterId;
   public final CallStatistics statistics = new CallStatistics();
   final LogTimeEstimator logTimeEstimator;
+  final OffsetOrder offsetOrder = new OffsetOrder();
   private final int shardCount;
   private final long maxInFlightCount;
   private final long maxMemoryBytes;

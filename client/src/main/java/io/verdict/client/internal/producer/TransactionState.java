@@ -203,6 +203,7 @@ public final class TransactionState {
       ConsumerGroupMetadata member, Map<TopicPartition, OffsetAndMetadata> added) {
     synchronized (lock) {
       resumeTimeout();
+      registry.offsetOrder.addOffsets(this, member.groupId(), added.keySet());
       int memberIndex = -1;
       for (int index = 0; index < offsets.size(); index++) {
         GroupOffsets entry = offsets.get(index);
