@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Bootstrapper implements ConnectionHandler {
   private static final long ATTEMPT_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
+  /** Once a server is silent, this many calls of {@link #requestDescription} try all of them. */
+  private static final int MAX_ROUND_COUNT = 10;
+
   private record Attempt(Address address, Connection connection, long startNanos) {}
 
   record Server(int nodeId, Address address) {}
@@ -49,7 +52,7 @@ final class Bootstrapper implements ConnectionHandler {
     nextIndex = addresses.isEmpty() ? 0 : loop.getRandom().nextInt(addresses.size());
   }
 
-  /** Starts one more attempt beside the running ones, so that a silent server delays little. */
+  /** Starts further attempts beside the running ones, so that silent servers delay little. */
   void requestDescription() {
     for (Attempt attempt : List.copyOf(attempts)) {
       if (loop.getActiveNanos() - attempt.startNanos > ATTEMPT_TIMEOUT_NANOS) {
@@ -59,7 +62,11 @@ final class Bootstrapper implements ConnectionHandler {
       }
     }
     immediateRetryCount = addresses.size() - 1;
-    startAttempt();
+    int attemptCount =
+        attempts.isEmpty() ? 1 : (addresses.size() + MAX_ROUND_COUNT - 1) / MAX_ROUND_COUNT;
+    for (int index = 0; index < attemptCount; index++) {
+      startAttempt();
+    }
   }
 
   /** Returns the server that sent the latest description. */

@@ -197,6 +197,10 @@ final class ConnectionPool {
       if (waitStartNanos != NOT_WAITING) {
         long timeoutNanos = owner.getTiming().getConnectionTimeoutNanos();
         if (nowNanos - waitStartNanos > timeoutNanos) {
+          // The same outage may have left the node's idle connections in retransmission backoff.
+          for (Slot slot : slotsByNodeId.getOrDefault(nodeId, new Slot[0])) {
+            slot.hasUnansweredUse = true;
+          }
           failConnection(connection, "no response for " + timeoutNanos / 1_000_000 + " ms");
         }
       } else if ((isNode || hasUnansweredUse)

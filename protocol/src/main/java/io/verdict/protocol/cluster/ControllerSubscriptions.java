@@ -53,16 +53,14 @@ final class ControllerSubscriptions {
     subscribeToAll();
   }
 
+  /** Also keeps each subscription's connection in use, so that the pool tests a silent one. */
   void subscribeToAll() {
     for (Subscription subscription : subscriptions) {
-      if (subscription.connection == null) {
-        Connection connection = cluster.getConnection(subscription.nodeId, GroupIds.METADATA);
-        if (connection != null && connection.isOpen()) {
-          boolean hasOtherSource =
-              subscriptions.stream().anyMatch(other -> other.connection != null);
-          subscription.connection = connection;
-          connection.send(new Subscribe(true, cluster.startSubscription(hasOtherSource)));
-        }
+      Connection connection = cluster.getConnection(subscription.nodeId, GroupIds.METADATA);
+      if (subscription.connection == null && connection != null && connection.isOpen()) {
+        boolean hasOtherSource = subscriptions.stream().anyMatch(other -> other.connection != null);
+        subscription.connection = connection;
+        connection.send(new Subscribe(true, cluster.startSubscription(hasOtherSource)));
       }
     }
   }

@@ -1,9 +1,9 @@
 package io.verdict.client.internal.producer;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.timing.CreditTiming;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A producer's work in flight to one destination, or to all, and its credit there. The credit is a

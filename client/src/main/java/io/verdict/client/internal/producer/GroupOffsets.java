@@ -5,7 +5,6 @@ import io.verdict.protocol.message.BrokerMessage.WriteOffsets;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -41,7 +41,10 @@ final class OffsetOrder {
             added.predecessors.add(other);
           }
         });
-    added.partitionsByGroupId.computeIfAbsent(groupId, unused -> new HashSet<>()).addAll(partitions);
+    added
+        .partitionsByGroupId
+        .computeIfAbsent(groupId, unused -> new HashSet<>())
+        .addAll(partitions);
   }
 
   /** Returns why the offsets of {@code transaction} must not commit, or null. */
