@@ -120,4 +120,6 @@ This script did not show the unstored success on 0.3.0; an earlier one did, in 1
 in both versions. In the simulator, one in six of a Java client's asynchronous commits gets the retriable error while another client commits the same partition
 ten times per second. Release 0.3.0 acknowledged those without a write.
 
+Release 0.5.0 [refuses a Java commit after any later change](../bugs/groups/briefly-delayed-java-commit.md) again, and reserves its offsets for the retry.
+
 Tests: `PipelinedCommitTest`, `TransactionFloorsTest` and `DelayedRequestTest`.

@@ -25,7 +25,7 @@ Only such a response has a throttle time, of the same length. With enough produc
 | A pause per request that follows the grant | Collections keep the grants reduced at half the peak, so a broker that only ingests would be idle |
 | A queue on the partition's loop | It would hold copies of all five requests, and one producer's timeout would release its partition's whole queue |
 | A throttle time for every wait | The client would pause although the window is open again |
-| Delaying requests with `acks=0` | Their producer may close, which discards the waiting requests |
+| Delaying requests with `acks=0` | Their producer may close, which discarded the waiting requests [before release 0.5.0](../bugs/kafka-clients/acks0-records-lost-at-close.md). It also gets no throttle time |
 
 ## Measurements
 

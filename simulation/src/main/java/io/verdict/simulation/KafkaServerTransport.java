@@ -16,7 +16,7 @@ record KafkaServerTransport(SimulatedSocket socket) implements KafkaTransport {
 
     @Override
     public void onClose() {
-      connection.close();
+      connection.receiveEndOfStream();
     }
   }
 

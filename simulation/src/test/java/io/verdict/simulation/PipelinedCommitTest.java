@@ -73,20 +73,33 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     SimulatedSocket socket = connectToCoordinator("apache-kafka-java");
     errors.clear();
 
+    List<Errors> otherErrors = new ArrayList<>();
+    int otherCallCount = 0;
+
     for (int offset = 0; offset < 100; offset++) {
-      commitOffset(other);
+      if (otherErrors.size() == otherCallCount) {
+        otherCallCount++;
+        ApiMessage commit = KafkaRequests.createOffsetCommit(GROUP_ID, 0);
+        other.connections.callWithRetries(
+            callback ->
+                other.connections.sendToCoordinator(
+                    CoordinatorType.GROUP, GROUP_ID, commit, callback),
+            (error, response) -> otherErrors.add(error));
+      }
+      scenario.runFor(Duration.ofMillis(50));
       if (pendingHeaders.isEmpty()) {
         sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, offset));
       }
-      scenario.runFor(Duration.ofMillis(100));
+      scenario.runFor(Duration.ofMillis(50));
     }
 
-    assertThat(errors).contains(Errors.NONE);
+    assertThat(errors).filteredOn(Errors.NONE::equals).hasSizeGreaterThan(2);
+    assertThat(otherErrors).hasSizeGreaterThan(2).containsOnly(Errors.NONE);
   }
 
-  /** A Java commit that is queued behind a waiting one may be delayed, and is then refused. */
+  /** Each of the 65 Java commits that directly follow the other client's may be a delayed one. */
   @ParameterizedTest
-  @CsvSource({"apache-kafka-java, 20", "librdkafka, 0"})
+  @CsvSource({"apache-kafka-java, 65", "librdkafka, 0"})
   void pipelinedCommitsSucceedWhileAnotherClientCommits(String softwareName, int maxErrorCount) {
     BlockingKafkaClient other = new BlockingKafkaClient(scenario, /* isJava= */ true);
     commitOffset(other);
@@ -181,6 +194,68 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
 
     assertThat(awaitLastError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     assertThat(fetchOffset(other)).isZero();
+  }
+
+  /** The connection stays open, as it does when the close is delayed further than the commit. */
+  @Test
+  void brieflyDelayedJavaCommitKeepsALaterCommit() {
+    BlockingKafkaClient other = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    commitOffset(other);
+    SimulatedSocket socket = connectToCoordinator("apache-kafka-java");
+    sendRequest(socket, KafkaRequests.createOffsetFetch(GROUP_ID));
+    awaitLastError();
+    socket.delayOutput(Duration.ofMillis(400));
+    sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, 2));
+
+    commitOffset(other);
+
+    assertThat(awaitLastError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(fetchOffset(other)).isZero();
+  }
+
+  /** The backoff is the Java client's longest. */
+  @Test
+  void retriedJavaCommitSucceedsWhileLibrdkafkaCommitsContinuously() {
+    BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    commitOffset(client);
+    SimulatedSocket other = connectToCoordinator("librdkafka");
+    List<Errors> javaErrors = new ArrayList<>();
+
+    for (int step = 0; step < 36; step++) {
+      sendRequest(other, KafkaRequests.createOffsetCommit(GROUP_ID, step));
+      if (step == 10 || step == 22) {
+        client.connections.sendToCoordinator(
+            CoordinatorType.GROUP,
+            GROUP_ID,
+            KafkaRequests.createOffsetCommit(GROUP_ID, 0),
+            (error, response) -> javaErrors.add(error));
+      }
+      scenario.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(javaErrors).containsExactly(Errors.COORDINATOR_LOAD_IN_PROGRESS, Errors.NONE);
+    awaitLastError();
+    assertThat(errors).containsOnly(Errors.NONE);
+  }
+
+  /** On resumption, the timer and the close are both due, and run in a random order. */
+  @Test
+  void closeThatArrivesDuringAPauseEndsTheWait() {
+    BlockingKafkaClient other = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    commitOffset(other);
+    for (int round = 0; round < 10; round++) {
+      SimulatedSocket socket = connectToCoordinator("librdkafka", "round" + round);
+      commitOffset(other);
+      sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, 2));
+      scenario.runFor(Duration.ofMillis(400));
+
+      scenario.cluster.brokers.forEach(node -> node.getProcess().pauseFor(Duration.ofMillis(150)));
+      socket.close();
+      pendingHeaders.clear();
+      scenario.runFor(Duration.ofSeconds(1));
+
+      assertThat(fetchOffset(other)).isZero();
+    }
   }
 
   @Test

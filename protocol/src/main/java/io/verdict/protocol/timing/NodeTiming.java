@@ -51,6 +51,11 @@ public record NodeTiming(Timing timing) {
     return timing.getDurableResponseNanos();
   }
 
+  /** Returns how long offsets are reserved for a retry: its longest backoff, and its close wait. */
+  public long getOffsetReservationNanos() {
+    return 4 * getCloseWaitNanos();
+  }
+
   /** Returns how long a broker waits for a coordinator's list of groups, through a failover. */
   public long getGroupQueryTimeoutNanos() {
     return 4 * timing.getDurableResponseNanos();

@@ -114,7 +114,7 @@ public final class NettyKafkaTransport extends ChannelInboundHandlerAdapter
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    loop.execute(() -> callConnection(KafkaConnection::close));
+    loop.execute(() -> callConnection(KafkaConnection::receiveEndOfStream));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.verdict.server.kafka.connection;
 
+import org.apache.kafka.common.message.ProduceRequestData;
 import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.net.EventLoop;
@@ -67,6 +68,9 @@ public final class KafkaConnection {
   private boolean isProcessing;
   private boolean isClosed;
 
+  /** Whether the client has closed the connection, and the broker has not closed it as well. */
+  private boolean isDraining;
+
   public KafkaConnection(KafkaLoop loop, KafkaTransport transport) {
     this.loop = loop;
     this.transport = transport;
@@ -119,6 +123,11 @@ public final class KafkaConnection {
     return isClosed;
   }
 
+  /** Returns whether the connection's close has withdrawn {@code request}. */
+  boolean hasAbandoned(KafkaRequest request) {
+    return isClosed && (!isDraining || request.expectsResponse());
+  }
+
   public String getClientHost() {
     return transport.getClientHost();
   }
@@ -163,6 +172,25 @@ public final class KafkaConnection {
 
   /** Closes the connection; repeated calls have no effect. Active requests run to completion. */
   public void close() {
+    isDraining = false;
+    queuedFrames.forEach(frame -> requestBudget.releaseBytes(frame.remaining()));
+    queuedFrames.clear();
+    closeStream();
+  }
+
+  /**
+   * Handles the client's close, which abandons its waiting requests. Only a Produce request with
+   * {@code acks=0} is still performed, because its client considers it complete.
+   */
+  public void receiveEndOfStream() {
+    if (!isClosed) {
+      isDraining = true;
+      closeStream();
+      processRequests();
+    }
+  }
+
+  private void closeStream() {
     if (isClosed) {
       return;
     }
@@ -171,8 +199,6 @@ public final class KafkaConnection {
     if (authentication != null) {
       authentication.cancelTimer();
     }
-    queuedFrames.forEach(frame -> requestBudget.releaseBytes(frame.remaining()));
-    queuedFrames.clear();
     attachments.values().forEach(ConnectionAttachment::close);
     transport.close();
   }
@@ -231,7 +257,7 @@ public final class KafkaConnection {
   }
 
   private boolean canStartRequest() {
-    if (queuedFrames.isEmpty() || !transport.isWritable() || throttle.isWaiting()) {
+    if (queuedFrames.isEmpty() || !(isDraining || transport.isWritable()) || throttle.isWaiting()) {
       return false;
     }
     if (activeRequests.isEmpty()) {
@@ -277,7 +303,7 @@ public final class KafkaConnection {
 
   /** Continues a request that has waited for its quota or for the window. */
   void resumeRequest(KafkaRequest request, Runnable continuation) {
-    if (isClosed) {
+    if (request.isAbandoned()) {
       request.completeRequest();
     } else {
       loop.runClientTask(this, unused -> continuation.run());
@@ -302,6 +328,12 @@ public final class KafkaConnection {
     KafkaLoop.Api api = loop.findApi(apiKey, request.getVersion());
     if (api != null) {
       ApiMessage data = reader.readBody(request.getHeader());
+      request.setExpectsResponse(
+          !(data instanceof ProduceRequestData produce && produce.acks() == 0));
+      if (request.isAbandoned()) {
+        request.completeRequest();
+        return;
+      }
       Errors denial = createGuard().checkRequest(apiKey, data);
       if (denial == Errors.NONE) {
         throttle.startRequest(request, data, () -> api.handler().handleRequest(request, data));

@@ -37,6 +37,7 @@ public final class KafkaRequest {
   private final KafkaConnection connection;
   private final RequestHeader header;
   private ProduceWindow.@Nullable Ticket ticket;
+  private boolean expectsResponse = true;
   private boolean isComplete;
   private @Nullable ByteBuffer response;
   private Consumer<ApiMessage> responseEditor = data -> {};
@@ -111,6 +112,19 @@ public final class KafkaRequest {
 
   public short getVersion() {
     return header.apiVersion();
+  }
+
+  /** Returns whether the connection's close has withdrawn this request. */
+  public boolean isAbandoned() {
+    return connection.hasAbandoned(this);
+  }
+
+  boolean expectsResponse() {
+    return expectsResponse;
+  }
+
+  void setExpectsResponse(boolean expectsResponse) {
+    this.expectsResponse = expectsResponse;
   }
 
   void setTicket(ProduceWindow.Ticket ticket) {

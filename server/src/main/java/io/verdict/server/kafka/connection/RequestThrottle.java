@@ -37,16 +37,20 @@ final class RequestThrottle {
     return isWaiting;
   }
 
-  /** Runs {@code handler} now or when the quota allows it, unless the connection closes first. */
+  /** Runs {@code handler} now or when the quota allows it, unless the request is abandoned first. */
   void startRequest(KafkaRequest request, ApiMessage data, Runnable handler) {
     Bucket bucket = findBucket(request);
     long delayNanos = bucket == null ? 0 : bucket.getDelayNanos(getNanos());
     isWaiting = delayNanos > 0;
     if (isWaiting) {
+      if (connection.isClosed() && loop.node.requestBudget.isHalfUsed()) {
+        // Nothing slows down a client that leaves its requests behind, and connects again.
+        connection.close();
+      }
       loop.getEventLoop()
           .schedule(
               Math.min(delayNanos, MAX_WAIT_NANOS),
-              () -> connection.resumeRequest(request, () -> startRequest(request, data, handler)));
+              () -> resumeRequest(request, () -> startRequest(request, data, handler)));
       return;
     }
     if (data instanceof ProduceRequestData produce) {
@@ -55,15 +59,7 @@ final class RequestThrottle {
       request.setTicket(ticket);
       isWaiting = !ticket.isStarted();
       if (isWaiting) {
-        ticket.awaitStart(
-            request.getSizeBytes(),
-            () ->
-                connection.resumeRequest(
-                    request,
-                    () -> {
-                      isWaiting = false;
-                      handler.run();
-                    }));
+        ticket.awaitStart(request.getSizeBytes(), () -> resumeRequest(request, handler));
         return;
       }
     } else if (bucket != null && data instanceof FetchRequestData fetch) {
@@ -72,6 +68,11 @@ final class RequestThrottle {
       fetch.setMinBytes(Math.min(fetch.minBytes(), fetch.maxBytes()));
     }
     handler.run();
+  }
+
+  private void resumeRequest(KafkaRequest request, Runnable continuation) {
+    isWaiting = false;
+    connection.resumeRequest(request, continuation);
   }
 
   /** The window keeps the least grant, so each request samples only its first partition. */
@@ -92,8 +93,8 @@ final class RequestThrottle {
         groupId == PartitionKey.NO_GROUP
             ? 0
             : loop.getContext().cluster().getReducedCreditMillis(groupId),
-        // A producer that gets no response may close, which would discard its waiting requests.
-        /* mayWait= */ produce.acks() != 0);
+        // Without a response, the throttle time cannot reach the producer.
+        /* mayWait= */ request.expectsResponse());
   }
 
   void recordFetchResponse(KafkaRequest request, int byteCount) {

@@ -1,5 +1,7 @@
 package io.verdict.server.kafka.connection;
 
+import io.verdict.protocol.net.EventLoop;
+import java.util.concurrent.TimeUnit;
 import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.timing.NodeTiming;
 import java.util.ArrayDeque;
@@ -20,6 +22,8 @@ public final class SendTimeBounds {
   private record Arrival(long timeNanos, boolean followsPause) {}
 
   private static final Bound UNKNOWN = new Bound(Long.MIN_VALUE, 0, 0);
+
+  private static final long POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final KafkaLoop loop;
   private final KafkaConnection connection;
@@ -130,17 +134,25 @@ public final class SendTimeBounds {
   }
 
   private void awaitClose(long delayNanos, Runnable onOpen, Runnable onClosed) {
-    loop.getEventLoop()
-        .schedule(
-            delayNanos,
-            () -> {
-              if (connection.isClosed()) {
-                onClosed.run();
-              } else {
-                settledBound = provenBound;
-                onOpen.run();
-              }
-            });
+    Runnable checkClose =
+        () -> {
+          if (connection.isClosed()) {
+            onClosed.run();
+          } else {
+            settledBound = provenBound;
+            onOpen.run();
+          }
+        };
+    loop.getEventLoop().schedule(delayNanos, () -> runAfterPendingInput(checkClose));
+  }
+
+  /**
+   * After a stall, a due timer can run before the loop has polled its sockets. A timer that is set
+   * then follows the next poll, and a task follows the one in which the transport reports a close.
+   */
+  private void runAfterPendingInput(Runnable task) {
+    EventLoop eventLoop = loop.getEventLoop();
+    eventLoop.schedule(POLL_DELAY_NANOS, () -> eventLoop.execute(task));
   }
 
   /** Called before a received request is queued. */

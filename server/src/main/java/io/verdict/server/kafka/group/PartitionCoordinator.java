@@ -1,5 +1,6 @@
 package io.verdict.server.kafka.group;
 
+import io.verdict.server.kafka.group.offsets.OffsetReservations;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.net.EventLoop;
@@ -92,6 +93,7 @@ public final class PartitionCoordinator {
   private final SessionTracker sessions;
   private final JoinBudget joinBudget;
   private final GroupConflicts conflicts;
+  private final OffsetReservations reservations;
   private final TransactionFloors floors = new TransactionFloors();
   private final SubscriptionPatterns patterns = new SubscriptionPatterns();
   private final StaticMemberIds staticMemberIds = new StaticMemberIds();
@@ -140,6 +142,7 @@ public final class PartitionCoordinator {
             context.loop(), heap::getLimitBytes, context.getBudget(MemoryUse.JOINING_MEMBERS));
     this.conflicts =
         new GroupConflicts(context.loop(), partition.getLogEndOffset() > 0, heap.getLimitBytes());
+    this.reservations = new OffsetReservations(context.loop());
     this.retention = factory.createRetention(context.cluster(), clock);
     this.timers =
         new CoordinatorTimers(
@@ -188,6 +191,10 @@ public final class PartitionCoordinator {
 
   public GroupConflicts getConflicts() {
     return conflicts;
+  }
+
+  public OffsetReservations getReservations() {
+    return reservations;
   }
 
   public TransactionFloors getFloors() {

@@ -143,7 +143,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
         if (refusal != null) {
           callback.accept(refusal);
         } else if (!RecordBatches.isTransactional(batch) && ProxySelector.isProxied(request)) {
-          forwardBatch(connection, groupId, batch, rules, callback);
+          forwardBatch(request, groupId, batch, rules, callback);
         } else if (!RecordBatches.isTransactional(batch)) {
           submitBatch(request, groupId, batch, rules, null, callback);
         } else if (request.isProtocolV1Write()) {
@@ -180,7 +180,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
   }
 
   private void forwardBatch(
-      KafkaConnection connection,
+      KafkaRequest request,
       int groupId,
       byte[] batch,
       SequenceRules rules,
@@ -191,8 +191,8 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
           new Result(Errors.MESSAGE_TOO_LARGE, "The batch exceeds the limit of max.message.bytes"));
       return;
     }
-    proxy.forwardOperation(
-        connection,
+    proxy.forwardBatch(
+        request,
         groupId,
         new AppendBatch(batch, rules.maySkipSequences(), rules.hasUniqueSequences()),
         /* isIdempotent= */ BatchSequence.fromBatch(batch) != null,

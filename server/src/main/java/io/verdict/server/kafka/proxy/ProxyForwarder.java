@@ -1,5 +1,8 @@
 package io.verdict.server.kafka.proxy;
 
+import java.util.function.BooleanSupplier;
+import io.verdict.server.kafka.connection.KafkaRequest;
+import io.verdict.protocol.message.ProxyMessage.AppendBatch;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.message.ProxyMessage.OperationResult;
 import io.verdict.protocol.message.ProxyMessage.PartitionOperation;
@@ -45,6 +48,7 @@ public final class ProxyForwarder implements ClusterView.Listener {
       PartitionOperation operation,
       boolean isIdempotent,
       long deadlineNanos,
+      BooleanSupplier isAbandoned,
       Consumer<OperationResult> callback) {}
 
   /** A call that was sent to {@code leaderId}, which is this node if there is no connection. */
@@ -105,10 +109,30 @@ public final class ProxyForwarder implements ClusterView.Listener {
       PartitionOperation operation,
       boolean isIdempotent,
       Consumer<OperationResult> callback) {
+    addCall(client, groupId, operation, isIdempotent, client::isClosed, callback);
+  }
+
+  /** As {@link #forwardOperation}, for a batch, which may outlive its connection. */
+  public void forwardBatch(
+      KafkaRequest request,
+      int groupId,
+      AppendBatch append,
+      boolean isIdempotent,
+      Consumer<OperationResult> callback) {
+    addCall(request.getConnection(), groupId, append, isIdempotent, request::isAbandoned, callback);
+  }
+
+  private void addCall(
+      KafkaConnection client,
+      int groupId,
+      PartitionOperation operation,
+      boolean isIdempotent,
+      BooleanSupplier isAbandoned,
+      Consumer<OperationResult> callback) {
     OperationQueue queue =
         getQueues(client).computeIfAbsent(groupId, key -> new OperationQueue(client, groupId));
     long deadlineNanos = loop.getEventLoop().getMonotonicNanos() + timing.getRetryTimeoutNanos();
-    queue.unsentCalls.add(new Call(queue, operation, isIdempotent, deadlineNanos, callback));
+    queue.unsentCalls.add(new Call(queue, operation, isIdempotent, deadlineNanos, isAbandoned, callback));
     if (!queue.isRetryScheduled) {
       sendCalls(queue);
     }
@@ -199,7 +223,7 @@ public final class ProxyForwarder implements ClusterView.Listener {
 
   private boolean mayRetry(Call call) {
     return loop.getEventLoop().getMonotonicNanos() < call.deadlineNanos()
-        && !call.queue().client.isClosed();
+        && !call.isAbandoned().getAsBoolean();
   }
 
   private void scheduleRetry(OperationQueue queue) {

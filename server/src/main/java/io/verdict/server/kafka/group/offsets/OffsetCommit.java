@@ -1,5 +1,6 @@
 package io.verdict.server.kafka.group.offsets;
 
+import io.verdict.protocol.timing.NodeTiming;
 import io.verdict.protocol.RequestOrder;
 import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaRequest;
@@ -47,11 +48,14 @@ final class OffsetCommit {
   /** A later {@linkplain GroupConflicts#recordBarriers barrier} refuses the commit. */
   private final RequestOrder barrierOrder;
 
-  /** Any later change refuses the commit; one during the wait only if it may be delayed. */
-  private final RequestOrder changeOrder;
+  /** Whether any change that may follow the commit refuses it. */
+  private final boolean yieldsToChanges;
 
   /** The coordinator's loop sets it. */
   private volatile boolean needsWait;
+
+  /** The end of the first reservation that held this commit, so that later ones cannot starve it. */
+  private volatile long holdDeadlineNanos = OffsetReservations.NO_RESERVATION;
 
   OffsetCommit(
       GroupLoop loop,
@@ -69,18 +73,12 @@ final class OffsetCommit {
     isNewConnection = sendTime.isNewConnection();
     settledOrder = sendTime.getSettledOrder(Bound::monotonicNanos);
     provenOrder = sendTime.getProvenOrder(Bound::monotonicNanos);
-    if (connection.isJavaClient() || (isFromMember && !isLibrdkafka)) {
-      // The caller repeats a refused commit, which proves that it still waits.
-      barrierOrder = provenOrder;
-      changeOrder = sendTime.getUndelayedOrder(Bound::monotonicNanos);
-    } else if (!isFromMember && sendTime.hasArrivedAfterPause()) {
-      // Unlike a consumer, an admin client may keep its connection after a timeout.
-      barrierOrder = provenOrder;
-      changeOrder = provenOrder;
-    } else {
-      barrierOrder = provenOrder.withBaseVersion(sendTime.getArrivalNanos());
-      changeOrder = RequestOrder.UNCONDITIONAL;
-    }
+    // The caller repeats a refused commit, which proves that it still waits.
+    boolean isRepeatedByCaller = connection.isJavaClient() || (isFromMember && !isLibrdkafka);
+    // Unlike a consumer, an admin client may keep its connection after a timeout.
+    yieldsToChanges = isRepeatedByCaller || (!isFromMember && sendTime.hasArrivedAfterPause());
+    barrierOrder =
+        yieldsToChanges ? provenOrder : provenOrder.withBaseVersion(sendTime.getArrivalNanos());
   }
 
   /** Unless {@code refusal}, the result of validation, is NONE, it is the response. */
@@ -100,11 +98,14 @@ final class OffsetCommit {
   }
 
   private void finishAttempt(OffsetCommitResponseData response) {
-    if (needsWait) {
-      sendTime.awaitCloseSinceArrival(
-          () -> startAttempt(Errors.NONE, /* hasWaited= */ true), () -> reply.sendResult(response));
+    Runnable retry = () -> startAttempt(Errors.NONE, /* hasWaited= */ true);
+    Runnable respond = () -> reply.sendResult(response);
+    if (!needsWait) {
+      respond.run();
+    } else if (holdDeadlineNanos == OffsetReservations.NO_RESERVATION) {
+      sendTime.awaitCloseSinceArrival(retry, respond);
     } else {
-      reply.sendResult(response);
+      sendTime.awaitClose(retry, respond);
     }
   }
 
@@ -121,17 +122,18 @@ final class OffsetCommit {
     if (isLibrdkafka && isFromMember) {
       conflicts.recordConnection(data.groupId(), data.memberId(), provenOrder);
     }
-    boolean mayBeDelayed = changeOrder.equals(provenOrder);
-    boolean checksChanges = !hasWaited || mayBeDelayed;
     List<CoordinatorRecord> records = new ArrayList<>();
     Set<TopicPartition> refusedPartitions = new HashSet<>();
     for (CoordinatorRecord record : commit.records()) {
       var key = (OffsetCommitKey) record.key();
+      boolean hasBarrier = conflicts.hasLaterBarrier(key, barrierOrder);
       boolean hasConflict =
-          conflicts.hasLaterBarrier(key, barrierOrder)
-              || (checksChanges && conflicts.hasConflict(List.of(key), changeOrder));
+          hasBarrier || (yieldsToChanges && conflicts.hasConflict(List.of(key), provenOrder));
       // While a coordinator loads, librdkafka gets the same retriable error.
       if (hasConflict && (!isLibrdkafka || conflicts.precedesLoading(barrierOrder))) {
+        if (!hasBarrier) {
+          reserveOffsets(coordinator, GroupConflicts.listOffsetKeys(commit.records()));
+        }
         throw new GroupConflicts.ConflictException();
       } else if (hasConflict
           || (isLibrdkafka && isFromMember && !applyFloor(coordinator, record))) {
@@ -141,16 +143,37 @@ final class OffsetCommit {
       }
     }
     List<?> keys = GroupConflicts.listOffsetKeys(records);
-    if (!hasWaited && conflicts.hasConflict(keys, settledOrder)) {
+    if (isHeld(coordinator, keys) || (!hasWaited && conflicts.hasConflict(keys, settledOrder))) {
       needsWait = true;
       throw new GroupConflicts.ConflictException();
     }
+    coordinator.getReservations().releaseOffsets(keys, provenOrder.sessionId());
     conflicts.recordChanges(keys, provenOrder);
     if (isNewConnection) {
       // Its client may have abandoned a commit that still waits for the previous one's close.
       conflicts.recordBarriers(keys, provenOrder);
     }
     return new CoordinatorResult<>(records, addErrors(commit.response(), refusedPartitions));
+  }
+
+  private void reserveOffsets(PartitionCoordinator coordinator, List<?> keys) {
+    NodeTiming timing = new NodeTiming(loop.getContext().cluster().getTiming());
+    coordinator
+        .getReservations()
+        .reserveOffsets(keys, provenOrder.sessionId(), timing.getOffsetReservationNanos());
+  }
+
+  /** Returns whether the commit must wait for the retry of another connection's commit. */
+  private boolean isHeld(PartitionCoordinator coordinator, List<?> keys) {
+    long expiryNanos =
+        coordinator.getReservations().findForeignExpiryNanos(keys, provenOrder.sessionId());
+    if (expiryNanos == OffsetReservations.NO_RESERVATION) {
+      return false;
+    }
+    if (holdDeadlineNanos == OffsetReservations.NO_RESERVATION) {
+      holdDeadlineNanos = expiryNanos;
+    }
+    return loop.getContext().loop().getMonotonicNanos() < holdDeadlineNanos;
   }
 
   /**
