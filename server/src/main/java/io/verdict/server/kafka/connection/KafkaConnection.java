@@ -1,6 +1,5 @@
 package io.verdict.server.kafka.connection;
 
-import org.apache.kafka.common.message.ProduceRequestData;
 import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.net.EventLoop;
@@ -17,6 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;

@@ -37,7 +37,9 @@ final class RequestThrottle {
     return isWaiting;
   }
 
-  /** Runs {@code handler} now or when the quota allows it, unless the request is abandoned first. */
+  /**
+   * Runs {@code handler} now or when the quota allows it, unless the request is abandoned first.
+   */
   void startRequest(KafkaRequest request, ApiMessage data, Runnable handler) {
     Bucket bucket = findBucket(request);
     long delayNanos = bucket == null ? 0 : bucket.getDelayNanos(getNanos());

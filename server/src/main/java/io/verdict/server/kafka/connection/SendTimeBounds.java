@@ -1,11 +1,11 @@
 package io.verdict.server.kafka.connection;
 
-import io.verdict.protocol.net.EventLoop;
-import java.util.concurrent.TimeUnit;
 import io.verdict.protocol.RequestOrder;
+import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.timing.NodeTiming;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 

@@ -1,6 +1,5 @@
 package io.verdict.server.kafka.group;
 
-import io.verdict.server.kafka.group.offsets.OffsetReservations;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.net.EventLoop;
@@ -15,6 +14,7 @@ import io.verdict.server.kafka.group.membership.StaticMemberIds;
 import io.verdict.server.kafka.group.membership.SubscriptionPatterns;
 import io.verdict.server.kafka.group.offsets.HeapShare;
 import io.verdict.server.kafka.group.offsets.OffsetOrigins;
+import io.verdict.server.kafka.group.offsets.OffsetReservations;
 import io.verdict.server.kafka.group.offsets.OffsetRetention;
 import io.verdict.server.kafka.group.offsets.OffsetTransaction;
 import io.verdict.server.kafka.group.offsets.OffsetsClock;

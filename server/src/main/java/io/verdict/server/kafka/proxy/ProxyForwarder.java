@@ -1,9 +1,7 @@
 package io.verdict.server.kafka.proxy;
 
-import java.util.function.BooleanSupplier;
-import io.verdict.server.kafka.connection.KafkaRequest;
-import io.verdict.protocol.message.ProxyMessage.AppendBatch;
 import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.message.ProxyMessage.AppendBatch;
 import io.verdict.protocol.message.ProxyMessage.OperationResult;
 import io.verdict.protocol.message.ProxyMessage.PartitionOperation;
 import io.verdict.protocol.message.ProxyMessage.ProxyRequest;
@@ -14,11 +12,13 @@ import io.verdict.protocol.timing.ProxyTiming;
 import io.verdict.server.kafka.connection.ConnectionAttachment;
 import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaLoop;
+import io.verdict.server.kafka.connection.KafkaRequest;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.Errors;
@@ -132,7 +132,8 @@ public final class ProxyForwarder implements ClusterView.Listener {
     OperationQueue queue =
         getQueues(client).computeIfAbsent(groupId, key -> new OperationQueue(client, groupId));
     long deadlineNanos = loop.getEventLoop().getMonotonicNanos() + timing.getRetryTimeoutNanos();
-    queue.unsentCalls.add(new Call(queue, operation, isIdempotent, deadlineNanos, isAbandoned, callback));
+    queue.unsentCalls.add(
+        new Call(queue, operation, isIdempotent, deadlineNanos, isAbandoned, callback));
     if (!queue.isRetryScheduled) {
       sendCalls(queue);
     }

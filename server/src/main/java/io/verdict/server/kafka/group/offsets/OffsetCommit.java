@@ -1,7 +1,7 @@
 package io.verdict.server.kafka.group.offsets;
 
-import io.verdict.protocol.timing.NodeTiming;
 import io.verdict.protocol.RequestOrder;
+import io.verdict.protocol.timing.NodeTiming;
 import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.SendTimeBounds;
@@ -54,7 +54,9 @@ final class OffsetCommit {
   /** The coordinator's loop sets it. */
   private volatile boolean needsWait;
 
-  /** The end of the first reservation that held this commit, so that later ones cannot starve it. */
+  /**
+   * The end of the first reservation that held this commit, so that later ones cannot starve it.
+   */
   private volatile long holdDeadlineNanos = OffsetReservations.NO_RESERVATION;
 
   OffsetCommit(
