@@ -1,5 +1,6 @@
 package io.verdict.server.gateway;
 
+import io.verdict.protocol.message.GatewayMessage.ClientClosed;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.message.Message;
@@ -12,14 +13,21 @@ import java.util.Map;
 
 /**
  * Holds a gateway's messages while their connection is above its watermark, because heartbeats
- * share that connection. If paced, it also delays them, so that they share packets. A message above
- * the limits is dropped, and its producer resends it.
+ * share that connection. If paced, it also delays them, so that they share packets. A request above
+ * the limits is dropped, and its producer resends it. Nobody resends a close, so none is dropped.
  */
 final class ForwardingQueues {
   /** Bounds the delay of a message. */
   private static final int MAX_CONNECTION_BYTES = 16 << 20;
 
   private static final int MESSAGE_OVERHEAD_BYTES = 128;
+
+  /** All connections share the message itself. */
+  private static final int QUEUED_CLOSE_BYTES = 32;
+
+  /** More than the producers that can be connected to one node by default. */
+  static final int MAX_QUEUED_CLOSE_COUNT = 65_536;
+
   private static final long BACKLOG_POLL_NANOS = MILLISECONDS.toNanos(1);
 
   /** 3,000 packets per second, if paced. */
@@ -34,6 +42,8 @@ final class ForwardingQueues {
 
     /** One paused node must leave room for the others. */
     final MemoryBudget budget;
+
+    int closeCount;
 
     Backlog(MemoryBudget nodeBudget) {
       budget = MemoryBudget.createFairShare(MAX_CONNECTION_BYTES, nodeBudget);
@@ -63,7 +73,7 @@ final class ForwardingQueues {
   void sendMessage(Connection connection, Message message, int payloadBytes) {
     Backlog backlog = backlogs.computeIfAbsent(connection, unused -> new Backlog(budget));
     int sizeBytes = payloadBytes + MESSAGE_OVERHEAD_BYTES;
-    if (!isPaced && backlog.messages.isEmpty() && connection.isWritable()) {
+    if (canSendDirectly(connection, backlog)) {
       connection.send(message);
     } else if (backlog.budget.tryReserveBytes(sizeBytes)) {
       backlog.messages.add(new QueuedMessage(message, sizeBytes));
@@ -71,10 +81,25 @@ final class ForwardingQueues {
     }
   }
 
-  void sendToAll(Message message) {
-    for (Connection connection : backlogs.keySet()) {
-      sendMessage(connection, message, 0);
-    }
+  /** Only this message, or the close of its connection, frees the receiver's state of a producer. */
+  void sendToAll(ClientClosed closed) {
+    backlogs.forEach(
+        (connection, backlog) -> {
+          if (canSendDirectly(connection, backlog)) {
+            connection.send(closed);
+          } else if (backlog.closeCount < MAX_QUEUED_CLOSE_COUNT) {
+            backlog.closeCount++;
+            backlog.budget.reserveBytes(QUEUED_CLOSE_BYTES);
+            backlog.messages.add(new QueuedMessage(closed, QUEUED_CLOSE_BYTES));
+          } else {
+            connection.close();
+          }
+        });
+    scheduleDrain();
+  }
+
+  private boolean canSendDirectly(Connection connection, Backlog backlog) {
+    return !isPaced && backlog.messages.isEmpty() && connection.isWritable();
   }
 
   void removeConnection(Connection connection) {
@@ -116,6 +141,7 @@ final class ForwardingQueues {
     while (!backlog.messages.isEmpty() && connection.isWritable()) {
       QueuedMessage queued = backlog.messages.removeFirst();
       backlog.budget.releaseBytes(queued.sizeBytes());
+      backlog.closeCount -= queued.message() instanceof ClientClosed ? 1 : 0;
       connection.send(queued.message());
     }
     return backlog.messages.size() < initialCount;
