@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The event loops and listeners of one node or client. Any thread may call its methods. */
 public interface Network extends AutoCloseable {
-  /** The largest encoded message. Sending a larger one is an invariant violation. */
+  /** The largest encoded message that every wire version carries; see {@link TransportRules}. */
   int MAX_MESSAGE_BYTES = 16 << 20;
 
   List<EventLoop> getLoops();

@@ -1,6 +1,5 @@
 package io.verdict.protocol.net;
 
-import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.message.Message;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +17,9 @@ public final class TransportRules {
 
   /** After this, a second attempt beside a silent one tries another IP address of its host name. */
   public static final long NEXT_ADDRESS_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Exceeds the largest metadata snapshot that the count limits of release 0.4 allowed. */
+  private static final int MAX_V5_MESSAGE_BYTES = 48 << 20;
 
   private TransportRules() {}
 
@@ -39,11 +41,16 @@ public final class TransportRules {
     return sender.node() != null || !(message instanceof Message.NodeOnly);
   }
 
-  public static void checkMessageSize(Message message, int byteCount) {
-    if (byteCount > Network.MAX_MESSAGE_BYTES) {
-      throw new InvariantViolation(
-          "%s has %d bytes, above the limit of %d"
-              .formatted(message.getClass().getName(), byteCount, Network.MAX_MESSAGE_BYTES));
-    }
+  public static int getMaxMessageBytes(int wireVersion) {
+    return wireVersion >= Versions.V5 ? MAX_V5_MESSAGE_BYTES : Network.MAX_MESSAGE_BYTES;
+  }
+
+  /** Returns why {@code message} of {@code byteCount} bytes cannot be sent, or null if it can. */
+  public static @Nullable String findSizeDefect(Message message, int byteCount, int wireVersion) {
+    int maxBytes = getMaxMessageBytes(wireVersion);
+    return byteCount <= maxBytes
+        ? null
+        : "%s has %d bytes, above the limit of %d at wire version %d"
+            .formatted(message.getClass().getSimpleName(), byteCount, maxBytes, wireVersion);
   }
 }

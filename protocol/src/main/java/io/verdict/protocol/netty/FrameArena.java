@@ -3,7 +3,6 @@ package io.verdict.protocol.netty;
 import io.verdict.protocol.codec.ByteWriter;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
-import io.verdict.protocol.net.TransportRules;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -37,7 +36,6 @@ final class FrameArena {
     int offset = writer.skipBytes(HEADER_BYTES);
     MessageCodec.INSTANCE.encode(message, wireVersion, writer);
     int messageBytes = writer.getSize() - offset - HEADER_BYTES;
-    TransportRules.checkMessageSize(message, messageBytes);
     linkFrames(offset, NO_FRAME);
     FIXED_INT.set(writer.getArray(), offset + LINK_BYTES, messageBytes);
     return offset;

@@ -22,7 +22,6 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.ConnectionHandler.CloseReason;
 import io.verdict.protocol.net.EventLoop;
-import io.verdict.protocol.net.Network;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.net.TransportRules;
 import io.verdict.protocol.net.Versions;
@@ -49,6 +48,7 @@ final class NettyConnection extends ByteToMessageDecoder
 
   private static final ThrottledLog REFUSALS = new ThrottledLog(NettyConnection.class);
 
+  private static final ThrottledLog OVERSIZED_MESSAGES = new ThrottledLog(NettyConnection.class);
   private static final WriteBufferWaterMark SEND_LIMIT =
       new WriteBufferWaterMark(TransportRules.MAX_UNSENT_BYTES, TransportRules.MAX_UNSENT_BYTES);
 
@@ -151,8 +151,15 @@ final class NettyConnection extends ByteToMessageDecoder
     }
     Tracer.recordSend(message);
     FrameArena frames = loop.frames;
-    int offset = frames.encodeFrame(message, peer == null ? Versions.LATEST : peer.wireVersion());
+    int wireVersion = peer == null ? Versions.LATEST : peer.wireVersion();
+    int offset = frames.encodeFrame(message, wireVersion);
     int frameBytes = frames.getFrameBytes(offset);
+    String defect = TransportRules.findSizeDefect(message, frameBytes - Integer.BYTES, wireVersion);
+    if (defect != null) {
+      OVERSIZED_MESSAGES.logEvent(() -> "Cannot send a message on " + this + ": " + defect);
+      closeWithError(defect);
+      return;
+    }
     if (getUnsentBytes() + frameBytes > TransportRules.MAX_UNSENT_BYTES) {
       abort(CloseReason.LOST, "Send buffer exceeds " + TransportRules.MAX_UNSENT_BYTES + " bytes");
       return;
@@ -380,7 +387,9 @@ final class NettyConnection extends ByteToMessageDecoder
     int maxFrameBytes =
         peer == null
             ? Handshake.MAX_FRAME_BYTES
-            : clientLimits == null ? Network.MAX_MESSAGE_BYTES : clientLimits.maxFrameBytes;
+            : clientLimits == null
+                ? TransportRules.getMaxMessageBytes(peer.wireVersion())
+                : clientLimits.maxFrameBytes;
     if (frameBytes < 0 || frameBytes > maxFrameBytes) {
       refuseInput(
           "Frame length " + frameBytes + " is outside the range from 0 to " + maxFrameBytes);
@@ -420,10 +429,16 @@ final class NettyConnection extends ByteToMessageDecoder
     }
   }
 
-  /** Tells a client what was wrong with its input, if the socket takes it at once, and closes. */
   private void refuseInput(String detail) {
     if (clientLimits != null) {
       REFUSALS.logEvent(() -> "Closing " + this + ": " + detail);
+    }
+    closeWithError(detail);
+  }
+
+  /** Tells a client the cause, if the socket takes it at once, and closes. */
+  private void closeWithError(String detail) {
+    if (clientLimits != null) {
       send(new ControllerMessage.ProtocolError(detail));
       flushSendBuffer();
     }

@@ -13,7 +13,6 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.ConnectionHandler.CloseReason;
 import io.verdict.protocol.net.EventLoop;
-import io.verdict.protocol.net.Network;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.net.TransportRules;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** One end of a connection whose messages travel inside another connection, its carrier. */
 final class Tunnel implements Connection {
   /** Leaves room for the other fields of {@link TunnelData}. */
-  private static final int MAX_MESSAGE_BYTES = Network.MAX_MESSAGE_BYTES - 32;
+  private static final int ENVELOPE_BYTES = 32;
 
   private final EventLoop loop;
   private final Connection carrier;
@@ -93,8 +92,9 @@ final class Tunnel implements Connection {
       return;
     }
     // The carrier's other end decodes the message. A relay encodes it again for the next hop.
-    byte[] encoded = MessageCodec.INSTANCE.encode(message, carrier.getPeer().wireVersion());
-    if (encoded.length > MAX_MESSAGE_BYTES) {
+    int wireVersion = carrier.getPeer().wireVersion();
+    byte[] encoded = MessageCodec.INSTANCE.encode(message, wireVersion);
+    if (encoded.length + ENVELOPE_BYTES > TransportRules.getMaxMessageBytes(wireVersion)) {
       closeTunnel(CloseReason.LOST, "a message of " + encoded.length + " bytes exceeds a tunnel");
     } else if (peer != null && peer.node() == null && !carrier.isWritable()) {
       // Responses to a client must not overflow a carrier that nodes share.

@@ -1,5 +1,6 @@
 package io.verdict.protocol.netty;
 
+import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -134,6 +135,28 @@ class NettyNetworkTest {
     assertThat(host.orderAddresses(List.of(silent, working))).startsWith(working);
     host.recordResult(working);
     assertThat(host.orderAddresses(List.of(silent, working))).startsWith(working);
+  }
+
+  @Test
+  void carriesTheLargestMetadataOfEarlierReleases() throws Exception {
+    serverHandler.reply = new MetadataUpdate(0, 1, new byte[20 << 20]);
+
+    connectAndSend(0, REQUEST);
+
+    assertThat(clientHandler.messages.poll(20, SECONDS)).isInstanceOf(MetadataUpdate.class);
+  }
+
+  @Test
+  void oversizedReplyClosesOnlyItsConnection() throws Exception {
+    serverHandler.reply =
+        new MetadataUpdate(0, 1, new byte[TransportRules.getMaxMessageBytes(Versions.LATEST)]);
+
+    connectAndSend(0, REQUEST);
+
+    assertThat(clientHandler.closeReasons.poll(20, SECONDS)).isEqualTo(CloseReason.LOST);
+    serverHandler.reply = REQUEST;
+    connectAndSend(0, REQUEST);
+    assertThat(clientHandler.messages.poll(20, SECONDS)).isEqualTo(REQUEST);
   }
 
   @Test
@@ -689,6 +712,7 @@ class NettyNetworkTest {
     final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
     final BlockingQueue<CloseReason> closeReasons = new LinkedBlockingQueue<>();
     volatile boolean echoing;
+    volatile Message reply;
     volatile RuntimeException failure;
     volatile String threadName;
 
@@ -702,7 +726,7 @@ class NettyNetworkTest {
       threadName = Thread.currentThread().getName();
       messages.add(message);
       if (echoing) {
-        connection.send(message);
+        connection.send(reply == null ? message : reply);
       }
       if (failure != null) {
         throw failure;

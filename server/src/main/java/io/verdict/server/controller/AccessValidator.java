@@ -15,7 +15,6 @@ import io.verdict.server.controller.AdminValidator.Rejection;
 
 /** Validates changes to ACLs and SCRAM users. */
 final class AccessValidator {
-  // With the limits on topics, these keep a snapshot below the limit on one message.
   static final int MAX_ACL_COUNT = 10_000;
   static final int MAX_VERIFIER_COUNT = 2_000;
 

@@ -36,7 +36,6 @@ import org.agrona.collections.Int2IntCounterMap;
 
 /** Validates admin operations against the metadata, and turns them into changes. */
 final class AdminValidator {
-  // Together these keep a snapshot below the limit on one message.
   static final int MAX_TOPIC_COUNT = 10_000;
   static final int MAX_PARTITION_COUNT = 100_000;
   static final int MAX_REPLICATION_FACTOR = 7;

@@ -74,6 +74,7 @@ final class MetadataLeader {
   private final ReassignmentPlanner reassignmentPlanner;
   private final TrafficBalancer trafficBalancer;
   private final AdminValidator adminValidator;
+  private final MetadataSizeLimit sizeLimit;
   private final AdminConflicts conflicts;
   private final ClusterSettingsPlanner settingsPlanner;
   private final @Nullable MetadataRestore restore;
@@ -122,6 +123,7 @@ final class MetadataLeader {
         new LeaderSelector(loop, image, liveness, partitionStates, traffic, config, timing);
     trafficBalancer = new TrafficBalancer(loop, image, liveness, traffic, config);
     reassignmentPlanner = new ReassignmentPlanner(image, liveness, partitionStates, config);
+    sizeLimit = new MetadataSizeLimit(image);
     conflicts = new AdminConflicts(state.getLastRequestVersion());
     adminValidator =
         new AdminValidator(
@@ -417,6 +419,7 @@ final class MetadataLeader {
     List<Change> changes;
     try {
       changes = adminValidator.createChanges(request.operation());
+      sizeLimit.checkOperation(request.operation(), changes);
     } catch (AdminValidator.Rejection rejection) {
       respondIfStillLeader(queued, rejection.error, rejection.detail);
       return true;
@@ -484,11 +487,12 @@ final class MetadataLeader {
   }
 
   private void appendEntry(@Nullable UUID requestId, List<Change> changes) {
-    pendingIndex =
-        replica.appendEntry(
-            MetadataRecord.CODEC.encode(
-                new MetadataRecord.Entry(requestId, new MetadataDelta(changes)),
-                state.getImage().getClusterVersion()));
+    byte[] payload =
+        MetadataRecord.CODEC.encode(
+            new MetadataRecord.Entry(requestId, new MetadataDelta(changes)),
+            state.getImage().getClusterVersion());
+    sizeLimit.recordEntry(payload.length);
+    pendingIndex = replica.appendEntry(payload);
   }
 
   /** An answer that appends nothing could come from the stale state of a deposed leader. */

@@ -1,5 +1,6 @@
 package io.verdict.testkit.simulator;
 
+import io.verdict.protocol.InvariantViolation;
 import static java.util.Objects.requireNonNull;
 
 import io.verdict.protocol.log.GroupIds;
@@ -80,7 +81,11 @@ final class SimulatedConnection implements Connection {
 
   private void sendFrame(Message message, long extraDelayNanos) {
     byte[] bytes = MessageCodec.INSTANCE.encode(message, Versions.LATEST);
-    TransportRules.checkMessageSize(message, bytes.length);
+    // A real node only closes the connection, which a simulation could take for an injected fault.
+    String defect = TransportRules.findSizeDefect(message, bytes.length, Versions.LATEST);
+    if (defect != null) {
+      throw new InvariantViolation(defect);
+    }
     simulator.addToTrace(Arrays.hashCode(bytes));
     simulator.chargeThread(Costs.getMessageNanos(bytes.length), 0);
     if (closed || extraDelayNanos == SimulatedNetwork.Interceptor.DROP) {
