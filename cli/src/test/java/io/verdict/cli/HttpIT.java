@@ -1,5 +1,6 @@
 package io.verdict.cli;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -126,6 +127,23 @@ class HttpIT {
                       .containsPattern("client.id .?cart-service.? of User:ANONYMOUS"));
       named.abortTransaction(transaction);
     }
+  }
+
+  @Test
+  void boundsTheRecordsOfALargeCommitAndShowsAllPositions() throws Exception {
+    cluster.runClientCommand("topic create large --partitions 8 --replication-factor 1".split(" "));
+    List<ProducerRecord<String, String>> records =
+        IntStream.range(0, 8)
+            .mapToObj(index -> new ProducerRecord<>("large", index, "key", "x".repeat(900_000)))
+            .toList();
+    await().until(() -> producer.commitRecords("large", records) instanceof Committed);
+
+    JsonNode report =
+        new ObjectMapper().readTree(broker.getPath("/v1/transaction?key=large&records=true").body());
+
+    assertThat(report.path("positions").size()).isEqualTo(8);
+    assertThat(report.path("records").size()).isEqualTo(3);
+    assertThat(report.path("notes").toString()).contains("The records beyond the first");
   }
 
   @Test

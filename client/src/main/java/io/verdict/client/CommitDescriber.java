@@ -1,5 +1,7 @@
 package io.verdict.client;
 
+import io.verdict.protocol.message.AuditMessage.FoundHeader;
+import java.util.function.LongConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -33,6 +35,11 @@ public final class CommitDescriber {
   /** Each partition can take a segment's read, so later ones are only counted. */
   private static final long SCAN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(8);
 
+  /** The names, numbers and punctuation of a position, a record or a header in JSON. */
+  private static final int FIELD_BYTES = 150;
+
+  private static final int ESCAPE_SEQUENCE_BYTES = 6;
+
   private final VerdictAdmin admin;
   private final TransactionHandle handle;
   private final boolean includesRecords;
@@ -46,6 +53,10 @@ public final class CommitDescriber {
   private @Nullable String transactionalId;
   private int hiddenCount;
   private int skippedCount;
+  private long maxBytes = Long.MAX_VALUE;
+  private LongConsumer reserveBytes = byteCount -> {};
+  private long positionBytes;
+  private long recordBytes;
 
   /**
    * @param isAllowedOnTopic restricts the details further than the permissions of {@code admin} do
@@ -59,6 +70,17 @@ public final class CommitDescriber {
     this.handle = handle;
     this.includesRecords = includesRecords;
     this.isAllowedOnTopic = isAllowedOnTopic;
+  }
+
+  /**
+   * Limits the positions, and separately the records, to about {@code maxBytes} of JSON.
+   *
+   * @param reserveBytes gets each such size before it is retained, and may throw to end the call
+   */
+  public CommitDescriber limitSize(long maxBytes, LongConsumer reserveBytes) {
+    this.maxBytes = maxBytes;
+    this.reserveBytes = reserveBytes;
+    return this;
   }
 
   /**
@@ -107,7 +129,7 @@ public final class CommitDescriber {
       notes.add("The transaction also committed consumer offsets.");
       return completedFuture(null);
     }
-    if (System.nanoTime() - startNanos > SCAN_TIMEOUT_NANOS) {
+    if (System.nanoTime() - startNanos > SCAN_TIMEOUT_NANOS || positionBytes > maxBytes) {
       skippedCount++;
       return completedFuture(null);
     }
@@ -121,7 +143,7 @@ public final class CommitDescriber {
   }
 
   private CompletableFuture<Void> findBatches(Participant participant, Instant time) {
-    return (includesRecords
+    return (needsRecords()
             ? isAllowedOnTopic.apply(Operation.READ, participant.topic())
             : completedFuture(false))
         .thenCompose(
@@ -135,11 +157,7 @@ public final class CommitDescriber {
               if (failure == null) {
                 addBatches(participant, found);
               } else if (failure.getCause() instanceof VerdictException cause) {
-                notes.add(
-                    cause.getErrorCode() == ErrorCode.EXPIRED
-                        ? "The records of %s are no longer retained.".formatted(participant)
-                        : "%s cannot be searched now: %s"
-                            .formatted(participant, cause.getMessage()));
+                notes.add(describeFailure(participant, cause));
               } else {
                 throw new CompletionException(failure.getCause());
               }
@@ -147,28 +165,85 @@ public final class CommitDescriber {
             });
   }
 
+  private boolean needsRecords() {
+    return includesRecords && recordBytes <= maxBytes;
+  }
+
+  private static String describeFailure(Participant participant, VerdictException failure) {
+    return switch (failure.getErrorCode()) {
+      case EXPIRED ->
+          "The records of %s are no longer retained, or were compacted.".formatted(participant);
+      case LIMIT_EXCEEDED ->
+          "%s was searched only in part, without a result. It may still have the records."
+              .formatted(participant);
+      default -> "%s cannot be searched now: %s".formatted(participant, failure.getMessage());
+    };
+  }
+
   private void addBatches(Participant participant, CommitCalls.Batches found) {
-    int omittedCount = 0;
-    for (FoundBatch batch : found.batches()) {
-      positions.add(
-          new OffsetRange(
-              participant.topic(),
-              participant.partition(),
-              batch.baseOffset(),
-              batch.recordCount()));
-      omittedCount += batch.recordCount() - batch.records().size();
-      long offset = batch.baseOffset();
-      for (FoundRecord record : batch.records()) {
-        records.add(convertRecord(participant, offset++, record));
-      }
-    }
-    if (includesRecords && !found.isReadable()) {
+    int omittedCount =
+        found.batches().stream()
+            .mapToInt(batch -> batch.recordCount() - batch.records().size())
+            .sum();
+    if (needsRecords() && !found.isReadable()) {
       notes.add("You may not read the records of %s.".formatted(participant));
-    } else if (includesRecords && omittedCount > 0) {
+    } else if (needsRecords() && omittedCount > 0) {
       notes.add(
           "%d records of %s are omitted: they are deleted, compacted, or beyond the first 1 MiB."
               .formatted(omittedCount, participant));
     }
+    if (found.hasMoreBatches()) {
+      notes.add(
+          "Only the first %d batches of %s are shown."
+              .formatted(found.batches().size(), participant));
+    }
+    found.batches().forEach(batch -> addBatch(participant, batch));
+  }
+
+  private void addBatch(Participant participant, FoundBatch batch) {
+    int fixedBytes = FIELD_BYTES + participant.topic().length();
+    positionBytes += fixedBytes;
+    if (positionBytes > maxBytes) {
+      return;
+    }
+    reserveBytes.accept(fixedBytes);
+    positions.add(
+        new OffsetRange(
+            participant.topic(), participant.partition(), batch.baseOffset(), batch.recordCount()));
+    long offset = batch.baseOffset();
+    for (FoundRecord record : batch.records()) {
+      long sizeBytes = fixedBytes + estimateJsonBytes(record);
+      recordBytes += sizeBytes;
+      if (recordBytes > maxBytes) {
+        return;
+      }
+      reserveBytes.accept(sizeBytes);
+      records.add(convertRecord(participant, offset++, record));
+    }
+  }
+
+  private static long estimateJsonBytes(FoundRecord record) {
+    long byteCount = estimateJsonBytes(record.key()) + estimateJsonBytes(record.value());
+    for (FoundHeader header : record.headers()) {
+      byteCount +=
+          FIELD_BYTES
+              + estimateJsonBytes(header.key().getBytes(UTF_8))
+              + estimateJsonBytes(header.value());
+    }
+    return byteCount;
+  }
+
+  private static long estimateJsonBytes(byte @Nullable [] content) {
+    long byteCount = 0;
+    for (int index = 0; content != null && index < content.length; index++) {
+      byte value = content[index];
+      byteCount += value == '"' || value == '\\' ? 2 : isControl(value) ? ESCAPE_SEQUENCE_BYTES : 1;
+    }
+    return byteCount;
+  }
+
+  private static boolean isControl(byte value) {
+    return value >= 0 && value < ' ';
   }
 
   private CommitDetails createDetails() {
@@ -178,7 +253,14 @@ public final class CommitDescriber {
               .formatted(hiddenCount));
     }
     if (skippedCount > 0) {
-      notes.add("%d partitions were not searched within the timeout.".formatted(skippedCount));
+      notes.add(
+          "%d partitions were not searched within the limits on time and size."
+              .formatted(skippedCount));
+    }
+    if (Math.max(positionBytes, recordBytes) > maxBytes) {
+      notes.add(
+          "The %s beyond the first %d bytes are omitted; `verdict txn show` prints them."
+              .formatted(positionBytes > maxBytes ? "positions" : "records", maxBytes));
     }
     return new CommitDetails(
         commitTime == null ? null : commitTime.toString(),

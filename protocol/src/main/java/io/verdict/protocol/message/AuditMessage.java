@@ -106,18 +106,27 @@ public sealed interface AuditMessage extends Message {
       implements AuditMessage {
     /** An answer has no further record once it has reached this size. */
     public static final int MAX_RECORD_BYTES = 1 << 20;
+
+    /** An answer has only the first batches. */
+    public static final int MAX_BATCH_COUNT = 10_000;
   }
 
   /**
-   * Answers {@link FindRecords}. EXPIRED means that the log no longer has all of the batches.
+   * Answers {@link FindRecords}. EXPIRED means that the log no longer has all of the batches, and
+   * LIMIT_EXCEEDED that they may be in a part of the log that was not read.
    *
    * @param isReadable whether records were requested, and the principal may read them
    */
   @Tag(8)
-  record FoundRecords(long requestId, ErrorCode error, boolean isReadable, List<FoundBatch> batches)
+  record FoundRecords(
+      long requestId,
+      ErrorCode error,
+      boolean isReadable,
+      List<FoundBatch> batches,
+      @TaggedField(0) boolean hasMoreBatches)
       implements AuditMessage {
     public static FoundRecords createRefusal(FindRecords request, ErrorCode error) {
-      return new FoundRecords(request.requestId(), error, false, List.of());
+      return new FoundRecords(request.requestId(), error, false, List.of(), false);
     }
   }
 

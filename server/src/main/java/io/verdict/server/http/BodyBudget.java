@@ -1,10 +1,11 @@
 package io.verdict.server.http;
 
+import io.verdict.protocol.ErrorCode;
 import io.verdict.server.runtime.MemoryBudget;
 import io.verdict.server.runtime.MemoryUse;
 import io.verdict.server.runtime.NodeMemory;
 
-/** The memory that the bodies of all requests share, until their responses are sent. */
+/** The memory that the bodies of requests and of large responses share, until those are sent. */
 final class BodyBudget {
   /** Parsing and serializing take up to this many times a body's size. */
   private static final int HEAP_BYTES_PER_BODY_BYTE = 8;
@@ -37,17 +38,27 @@ final class BodyBudget {
           Math.min(
               largeBodies.getLimitBytes(),
               HEAP_BYTES_PER_BODY_BYTE * (bodyBytes - BodyAggregator.SMALL_BODY_BYTES));
-      long missingBytes = neededBytes - reservedBytes;
-      if (isReleased || missingBytes <= 0) {
+      return tryReserveBytes(neededBytes - reservedBytes);
+    }
+
+    /** Reserves the memory for a further part of the response, or throws OVERLOADED. */
+    synchronized void reserveResponseBytes(long byteCount) {
+      if (!tryReserveBytes(HEAP_BYTES_PER_BODY_BYTE * byteCount)) {
+        throw HttpError.fromErrorCode(ErrorCode.OVERLOADED, "Too many large responses are pending");
+      }
+    }
+
+    private boolean tryReserveBytes(long byteCount) {
+      if (isReleased || byteCount <= 0) {
         return !isReleased;
       }
       synchronized (largeBodies) {
-        if (missingBytes > largeBodies.getAvailableBytes()) {
+        if (byteCount > largeBodies.getAvailableBytes()) {
           return false;
         }
-        largeBodies.reserveBytes(missingBytes);
+        largeBodies.reserveBytes(byteCount);
       }
-      reservedBytes = neededBytes;
+      reservedBytes += byteCount;
       return true;
     }
 

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** The HTTP form of {@code verdict txn show}, for one request. It decides nothing. */
 record CommitDetailsApi(
     OutcomeApi outcomes, AccessControl access, Supplier<VerdictAdmin> admin, String principal) {
+  /** The positions and the records together fit the smallest {@link BodyBudget}. */
+  private static final int MAX_DETAIL_BYTES = 3 << 20;
+
   record Result(@JsonUnwrapped Report report, @JsonUnwrapped @Nullable CommitDetails details) {}
 
   /** Requires that the principal may describe the cluster. */
@@ -33,15 +36,16 @@ record CommitDetailsApi(
     return (hasKey
             ? outcomes.lookupKey(principal, text, null)
             : outcomes.getStatus(principal, text))
-        .thenCompose(report -> addDetails(report, records.equals("true")));
+        .thenCompose(report -> addDetails(report, records.equals("true"), request.memory()));
   }
 
-  private CompletableFuture<Result> addDetails(Report report, boolean includesRecords) {
+  private CompletableFuture<Result> addDetails(Report report, boolean includesRecords, BodyBudget.Reservation memory) {
     if (!report.outcome().equals("COMMITTED")) {
       return CompletableFuture.completedFuture(new Result(report, null));
     }
     TransactionHandle handle = TransactionHandle.parse(Objects.requireNonNull(report.handle()));
     return new CommitDescriber(admin.get(), handle, includesRecords, this::isAllowedOnTopic)
+        .limitSize(MAX_DETAIL_BYTES, memory::reserveResponseBytes)
         .describeCommit(Objects.requireNonNullElse(report.logIndex(), 0L), report.keyCommitTime())
         .thenApply(details -> new Result(report, details));
   }

@@ -33,7 +33,7 @@ public record CommitCalls(AdminSession session) {
   }
 
   /** A transaction's batches in one partition; they have records only if {@code isReadable}. */
-  public record Batches(List<FoundBatch> batches, boolean isReadable) {}
+  public record Batches(List<FoundBatch> batches, boolean isReadable, boolean hasMoreBatches) {}
 
   /** Completes with null if the log has no such entry with a time. */
   public void readEntry(Call<Entry> call, TransactionHandle handle, long logIndex) {
@@ -76,7 +76,7 @@ public record CommitCalls(AdminSession session) {
             includesRecords),
         response -> {
           FoundRecords found = (FoundRecords) response;
-          call.complete(new Batches(found.batches(), found.isReadable()));
+          call.complete(new Batches(found.batches(), found.isReadable(), found.hasMoreBatches()));
         });
   }
 

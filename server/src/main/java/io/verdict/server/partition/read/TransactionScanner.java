@@ -1,5 +1,13 @@
 package io.verdict.server.partition.read;
 
+import java.util.stream.IntStream;
+import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.Comparator;
+import java.util.ArrayDeque;
+import com.google.common.collect.Iterables;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.verdict.protocol.ErrorCode;
@@ -34,9 +42,9 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a committed transaction's records in one partition. No index holds them, so it reads from
- * the start of a segment to the transaction's marker. That segment's head tells whether the
- * transaction began earlier.
+ * Finds a committed transaction's records in one partition. No index holds them, so it searches one
+ * segment at a time, the likeliest first. Any segment from the first write to the marker leads to
+ * them, because a segment's head tells whether the transaction began earlier.
  */
 public final class TransactionScanner {
   private static final int PAGE_BYTES = 512 << 10;
@@ -44,18 +52,16 @@ public final class TransactionScanner {
   /** Bounds the heap that scans use, and their share of the segment reader. */
   private static final int MAX_SCAN_COUNT = 8;
 
-  /** Ends the search for a transaction that the partition no longer has. */
-  private static final long MAX_BYTES_BEFORE_FIRST_WRITE = 512L << 20;
+  /** A search gives up once it has read this many bytes and {@link #MIN_SEGMENT_COUNT} segments. */
+  private static final long MAX_SEARCHED_BYTES = 512L << 20;
 
-  /** The commit's time is by a controller's clock. */
-  private static final long COMMIT_AGE_MARGIN_MILLIS = 60_000;
+  private static final int MIN_SEGMENT_COUNT = 4;
 
-  /** The heap that a record takes beyond its encoded form. */
-  private static final int FOUND_RECORD_OVERHEAD_BYTES = 100;
+  private record RequestKey(Connection connection, long requestId) {}
 
   private final LoopContext context;
   private final IntFunction<@Nullable Partition> partitionsByGroupId;
-  private int scanCount;
+  private final Set<RequestKey> runningRequests = new HashSet<>();
 
   public TransactionScanner(
       LoopContext context, IntFunction<@Nullable Partition> partitionsByGroupId) {
@@ -64,16 +70,20 @@ public final class TransactionScanner {
   }
 
   public void findRecords(Connection connection, FindRecords request) {
+    RequestKey key = new RequestKey(connection, request.requestId());
+    if (runningRequests.contains(key)) {
+      return; // The client resends its request during a long scan.
+    }
     Partition partition = partitionsByGroupId.apply(request.groupId());
     if (partition == null || !partition.isLeader() || !partition.getReplica().hasQuorum()) {
       connection.send(FoundRecords.createRefusal(request, ErrorCode.NOT_LEADER));
     } else if (partition.isInternal()) {
       connection.send(FoundRecords.createRefusal(request, ErrorCode.INVALID_REQUEST));
-    } else if (scanCount >= MAX_SCAN_COUNT || !connection.isWritable()) {
+    } else if (runningRequests.size() >= MAX_SCAN_COUNT || !connection.isWritable()) {
       connection.send(FoundRecords.createRefusal(request, ErrorCode.OVERLOADED));
     } else {
-      scanCount++;
-      new Scan(connection, request, partition).readHead();
+      runningRequests.add(key);
+      new Scan(connection, request, partition).startSearch();
     }
   }
 
@@ -97,83 +107,138 @@ public final class TransactionScanner {
     private final FindRecords request;
     private final Partition partition;
     private final LogReader log;
-    private final boolean isReadable;
+    private final FoundBatches batches;
+    private final ArrayDeque<Segment> remainingSegments = new ArrayDeque<>();
 
-    /** By write sequence, so that the copy of a deferred batch replaces it. */
-    private final Map<Long, FoundBatch> batches = new LinkedHashMap<>();
+    /** The end of the current segment, or MAX_VALUE once the scan continues to the marker. */
+    private long lastIndex;
 
     private long scannedBytes;
-    private long recordBytes;
+    private int segmentCount;
+    private boolean hasUnreadableSegment;
 
     Scan(Connection connection, FindRecords request, Partition partition) {
       this.connection = connection;
       this.request = request;
       this.partition = partition;
       log = partition.getReplica().getLogReader();
-      isReadable = request.includesRecords() && mayRead(connection, request.groupId());
+      batches =
+          new FoundBatches(request.includesRecords() && mayRead(connection, request.groupId()));
     }
 
-    void readHead() {
-      List<Segment> segments = log.getSegments();
-      long baseIndex =
-          segments.stream()
-              .filter(this::mayFollowAWrite)
-              .findFirst()
-              .orElse(segments.get(segments.size() - 1))
-              .baseIndex();
-      partition.getSegmentHeads().readSnapshot(baseIndex, head -> startAtHead(baseIndex, head));
+    void startSearch() {
+      if (request.offset() >= 0) {
+        List<Segment> segments = log.getSegments();
+        remainingSegments.add(
+            segments.get(findIndex(segments, segment -> segment.endOffset() > request.offset())));
+        searchNextSegment();
+      } else {
+        log.readEntriesFromTimestamp(request.commitTimeMillis(), 1, this::searchByTime);
+      }
     }
 
-    private boolean mayFollowAWrite(Segment segment) {
-      return request.offset() >= 0
-          ? segment.endOffset() > request.offset()
-          : segment.ageMillis() - COMMIT_AGE_MARGIN_MILLIS
-              <= context.loop().getWallClockMillis() - request.commitTimeMillis();
+    /**
+     * Orders the segments by their distance from two estimates, since neither is reliable. A
+     * replica's move resets the segments' ages, and applications choose the records' timestamps.
+     */
+    private void searchByTime(@Nullable EntryRange atTimestamp) {
+      if (partition.isDeleted()) {
+        endScan(ErrorCode.NOT_LEADER);
+        return;
+      }
+      List<Segment> segments = List.copyOf(log.getSegments());
+      long commitAgeMillis = context.loop().getWallClockMillis() - request.commitTimeMillis();
+      int indexByAge = findIndex(segments, segment -> segment.ageMillis() <= commitAgeMillis);
+      int indexByTimestamp =
+          findIndex(
+              segments,
+              segment -> atTimestamp != null && segment.lastIndex() >= atTimestamp.firstIndex());
+      IntStream.range(0, segments.size())
+          .boxed()
+          .sorted(
+              Comparator.comparingInt(
+                  index ->
+                      Math.min(Math.abs(index - indexByAge), Math.abs(index - indexByTimestamp))))
+          .forEach(index -> remainingSegments.add(segments.get(index)));
+      searchNextSegment();
     }
 
-    private void startAtHead(long baseIndex, @Nullable PartitionSnapshot head) {
+    private void searchNextSegment() {
+      Segment segment = remainingSegments.poll();
+      if (partition.isDeleted()) {
+        endScan(ErrorCode.NOT_LEADER);
+      } else if (segment == null) {
+        endScan(hasUnreadableSegment ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.EXPIRED);
+      } else if (scannedBytes > MAX_SEARCHED_BYTES && segmentCount >= MIN_SEGMENT_COUNT) {
+        endScan(ErrorCode.LIMIT_EXCEEDED);
+      } else {
+        segmentCount++;
+        partition
+            .getSegmentHeads()
+            .readSnapshot(segment.baseIndex(), head -> startAtHead(segment, head));
+      }
+    }
+
+    private void startAtHead(Segment segment, @Nullable PartitionSnapshot head) {
+      lastIndex = segment.lastIndex();
       if (head == null) {
-        endScan(ErrorCode.EXPIRED);
+        handleFailedRead(() -> segment.baseIndex() < log.getBaseIndex());
         return;
       }
       var state = head.base();
       for (PartitionSnapshot.Transaction open : state.transactions()) {
         if (open.id().equals(request.transactionId()) && open.baseOffsets().length > 0) {
-          long firstOffset = Arrays.stream(open.baseOffsets()).min().orElseThrow();
-          if (firstOffset < partition.getFirstWriteOffset()) {
-            endScan(ErrorCode.EXPIRED);
-          } else {
-            log.readEntriesFromOffset(firstOffset, PAGE_BYTES, this::scanEntries);
-          }
+          readFromOffset(Arrays.stream(open.baseOffsets()).min().orElseThrow());
           return;
         }
       }
       if (request.offset() >= 0 && request.offset() < state.nextOffset()) {
         endScan(ErrorCode.EXPIRED);
       } else {
-        readEntries(baseIndex + 1);
+        readEntries(segment.baseIndex() + 1);
+      }
+    }
+
+    private void readFromOffset(long firstOffset) {
+      BooleanSupplier isExpired = () -> firstOffset < partition.getFirstWriteOffset();
+      lastIndex = Long.MAX_VALUE;
+      if (isExpired.getAsBoolean()) {
+        endScan(ErrorCode.EXPIRED);
+      } else {
+        log.readEntriesFromOffset(firstOffset, PAGE_BYTES, range -> scanEntries(range, isExpired));
       }
     }
 
     private void readEntries(long firstIndex) {
-      boolean isAtEnd = firstIndex > partition.getReplica().getAppliedIndex();
-      if (batches.isEmpty() && (isAtEnd || scannedBytes > MAX_BYTES_BEFORE_FIRST_WRITE)) {
-        endScan(ErrorCode.EXPIRED);
-      } else if (isAtEnd || !connection.isOpen()) {
+      if (firstIndex > lastIndex) {
+        searchNextSegment();
+      } else if (firstIndex > partition.getReplica().getAppliedIndex() || !connection.isOpen()) {
         endScan(ErrorCode.TIMED_OUT); // The offsets are final only once the marker is applied.
       } else {
-        log.readEntries(firstIndex, PAGE_BYTES, this::scanEntries);
+        log.readEntries(
+            firstIndex,
+            PAGE_BYTES,
+            range -> scanEntries(range, () -> firstIndex <= log.getBaseIndex()));
       }
     }
 
-    private void scanEntries(@Nullable EntryRange range) {
+    /** A read fails for deleted and for corrupt data, and only the former proves an absence. */
+    private void handleFailedRead(BooleanSupplier isExpired) {
+      if (lastIndex == Long.MAX_VALUE) {
+        remainingSegments.clear();
+      }
+      hasUnreadableSegment |= partition.isDeleted() || !isExpired.getAsBoolean();
+      searchNextSegment();
+    }
+
+    private void scanEntries(@Nullable EntryRange range, BooleanSupplier isExpired) {
       if (range == null || range.entries().isEmpty() || partition.isDeleted()) {
-        endScan(ErrorCode.EXPIRED);
+        handleFailedRead(isExpired);
         return;
       }
       long index = range.firstIndex();
       for (LogEntry entry : range.entries()) {
-        if (index > partition.getReplica().getAppliedIndex()) {
+        if (index > Math.min(lastIndex, partition.getReplica().getAppliedIndex())) {
           break;
         }
         index++;
@@ -196,70 +261,30 @@ public final class TransactionScanner {
     }
 
     private void addWrite(WriteEntry write) {
-      if (!write.getKind().isTransactional()
-          || write.getProducerId() != request.transactionId().producerId()
-          || !write.getTransactionId().equals(request.transactionId())) {
-        return;
+      if (write.getKind().isTransactional()
+          && write.getProducerId() == request.transactionId().producerId()
+          && write.getTransactionId().equals(request.transactionId())) {
+        batches.addWrite(write);
+        lastIndex = Long.MAX_VALUE;
       }
-      FoundBatch original = batches.get(write.getSequence());
-      List<FoundRecord> records = List.of();
-      if (original != null) {
-        records = original.records();
-      } else if (isReadable) {
-        records = readRecords(write);
-      }
-      batches.put(
-          write.getSequence(),
-          new FoundBatch(write.getBaseOffset(), write.getRecordCount(), records));
-    }
-
-    private List<FoundRecord> readRecords(WriteEntry write) {
-      List<FoundRecord> records = new ArrayList<>();
-      if (recordBytes < FindRecords.MAX_RECORD_BYTES) {
-        RecordCursor cursor = RecordCursor.openBatch(write.getBatch());
-        while (recordBytes < FindRecords.MAX_RECORD_BYTES && cursor.readRecord()) {
-          recordBytes += cursor.getEncodedRecord().readableBytes() + FOUND_RECORD_OVERHEAD_BYTES;
-          List<FoundHeader> headers = new ArrayList<>();
-          cursor.visitHeaders(
-              (key, value) ->
-                  headers.add(
-                      new FoundHeader(key.toString(StandardCharsets.UTF_8), copyBytes(value))));
-          records.add(
-              new FoundRecord(
-                  cursor.getTimestamp(),
-                  copyBytes(cursor.getKey()),
-                  copyBytes(cursor.getValue()),
-                  headers));
-        }
-      }
-      return records;
     }
 
     /** The log can outlive records that a deletion or a compaction has removed for consumers. */
     private void endScan(ErrorCode error) {
-      scanCount--;
+      runningRequests.remove(new RequestKey(connection, request.requestId()));
       if (error != ErrorCode.NONE) {
         connection.send(FoundRecords.createRefusal(request, error));
         return;
       }
       long firstOriginalOffset =
           Math.max(partition.getLogStartOffset(), partition.getState().compactedLog.getEndOffset());
-      connection.send(
-          new FoundRecords(
-              request.requestId(),
-              ErrorCode.NONE,
-              isReadable,
-              batches.values().stream()
-                  .map(
-                      batch ->
-                          batch.baseOffset() >= firstOriginalOffset
-                              ? batch
-                              : new FoundBatch(batch.baseOffset(), batch.recordCount(), List.of()))
-                  .toList()));
+      connection.send(batches.createResponse(request.requestId(), firstOriginalOffset));
     }
   }
 
-  private static byte @Nullable [] copyBytes(@Nullable ByteBuf bytes) {
-    return bytes == null ? null : ByteBufUtil.getBytes(bytes);
+  /** Returns the index of the first segment that matches, or else that of the last one. */
+  private static int findIndex(List<Segment> segments, Predicate<Segment> predicate) {
+    int index = Iterables.indexOf(segments, predicate::test);
+    return index < 0 ? segments.size() - 1 : index;
   }
 }
