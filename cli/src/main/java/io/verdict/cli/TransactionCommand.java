@@ -2,16 +2,16 @@ package io.verdict.cli;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.stream.Collectors.joining;
 
 import io.verdict.cli.OutcomeReport.Answer;
 import io.verdict.client.CommitDescriber;
 import io.verdict.client.CommitDetails;
 import io.verdict.client.Committed;
 import io.verdict.client.KeyStatus;
+import io.verdict.client.OpenTransactionListing;
 import io.verdict.client.Outcome;
-import io.verdict.client.RecordPosition;
 import io.verdict.client.RefusedException;
+import io.verdict.client.ToolRequests;
 import io.verdict.client.Transaction;
 import io.verdict.client.TransactionStatus;
 import io.verdict.client.VerdictAdmin;
@@ -55,15 +55,6 @@ final class TransactionCommand {
 
   /** Outlasts an election, and leaves the JVM time to start within the bound on a refusal. */
   private static final String QUORUM_TIMEOUT_MILLIS = "1000";
-
-  record OpenTransactionList(List<OpenTransactionRow> transactions) {}
-
-  record OpenTransactionRow(
-      Answer outcome,
-      String handle,
-      long ageMs,
-      List<RecordPosition> partitions,
-      int hiddenPartitionCount) {}
 
   @Command(name = "commit", description = "Commit records in one transaction.")
   int commitRecords(
@@ -297,23 +288,10 @@ final class TransactionCommand {
   void listOpenTransactions(@Mixin ClientOptions client, @Mixin OutputOptions output)
       throws IOException {
     try (VerdictAdmin admin = client.openAdmin()) {
-      List<OpenTransactionRow> rows =
-          admin.listOpenTransactions().stream()
-              .map(
-                  open ->
-                      new OpenTransactionRow(
-                          Answer.OPEN,
-                          open.handle().toString(),
-                          open.age().toMillis(),
-                          open.firstRecords(),
-                          open.hiddenPartitionCount()))
-              .toList();
-      output.printReport(
-          new OpenTransactionList(rows),
-          () ->
-              rows.isEmpty()
-                  ? "No open transactions."
-                  : rows.stream().map(TransactionCommand::formatRow).collect(joining("\n")));
+      OpenTransactionListing listing = new ToolRequests(admin).listOpenTransactions();
+      OpenTransactionReport report = OpenTransactionReport.describeListing(listing);
+      output.printReport(report, report::formatText);
+      listing.checkCoverage();
     }
   }
 
@@ -367,19 +345,5 @@ final class TransactionCommand {
       throw new IllegalArgumentException(
           option + " is not valid text in this locale's encoding; use UTF-8 and LC_ALL=C.UTF-8");
     }
-  }
-
-  private static String formatRow(OpenTransactionRow row) {
-    return row.handle()
-        + " open for "
-        + row.ageMs()
-        + " ms, holding back"
-        + row.partitions().stream()
-            .map(position -> "\n  " + OutcomeReport.formatPosition(position))
-            .collect(joining())
-        + (row.hiddenPartitionCount() == 0
-            ? ""
-            : "\n  %d partitions of topics that you may not describe"
-                .formatted(row.hiddenPartitionCount()));
   }
 }

@@ -95,7 +95,7 @@ class HiddenTopicsIT {
   }
 
   @Test
-  void latestTransactionFailsWhileAHiddenPartitionHasNoLeader() throws IOException {
+  void latestTransactionAndListFailWhileAHiddenPartitionHasNoLeader() throws IOException {
     String command = "txn latest --transactional-id checkout";
     assertThat(secure.runCommand(operator, command).output()).contains("NOT_FOUND");
     LocalNode broker = secure.cluster().processes().getNodes(Role.BROKER).get(0);
@@ -105,6 +105,10 @@ class HiddenTopicsIT {
       await().atMost(TIMEOUT).until(() -> secure.runAdminCommand("broker list").contains("down"));
 
       assertThat(secure.runCommand(operator, command).error()).contains("no leader or quorum");
+      CommandResult listing =
+          secure.runCommand(secure.createCertificateProperties("admin"), "txn list");
+      assertThat(listing.exitCode()).isEqualTo(ExitCode.ERROR);
+      assertThat(listing.output()).doesNotContain("No open transactions.");
     } finally {
       broker.startProcess();
       secure.runAdminCommand("health --wait 120");

@@ -1,6 +1,5 @@
 package io.verdict.cli;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -35,6 +34,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
@@ -139,7 +139,8 @@ class HttpIT {
     await().until(() -> producer.commitRecords("large", records) instanceof Committed);
 
     JsonNode report =
-        new ObjectMapper().readTree(broker.getPath("/v1/transaction?key=large&records=true").body());
+        new ObjectMapper()
+            .readTree(broker.getPath("/v1/transaction?key=large&records=true").body());
 
     assertThat(report.path("positions").size()).isEqualTo(8);
     assertThat(report.path("records").size()).isEqualTo(3);

@@ -1,7 +1,5 @@
 package io.verdict.client;
 
-import io.verdict.protocol.message.AuditMessage.FoundHeader;
-import java.util.function.LongConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -10,8 +8,8 @@ import io.verdict.client.CommitDetails.OffsetRange;
 import io.verdict.client.CommitDetails.RecordContent;
 import io.verdict.client.internal.admin.CommitCalls;
 import io.verdict.client.internal.admin.CommitCalls.Participant;
-import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.AuditMessage.FoundBatch;
+import io.verdict.protocol.message.AuditMessage.FoundHeader;
 import io.verdict.protocol.message.AuditMessage.FoundRecord;
 import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.security.Operation;
@@ -25,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

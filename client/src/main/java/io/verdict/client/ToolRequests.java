@@ -136,6 +136,12 @@ public record ToolRequests(VerdictAdmin admin) {
     return admin.startCall((calls, call) -> calls.findProducerNames(call, handle));
   }
 
+  /** As {@link VerdictAdmin#listOpenTransactions}, but also returns an incomplete result. */
+  public OpenTransactionListing listOpenTransactions() {
+    return admin.awaitCall(
+        () -> admin.startCall((calls, call) -> calls.requestListing(call, call::complete)));
+  }
+
   /** Merges partition leaders' reports by transaction, oldest first. */
   public CompletableFuture<List<OpenTransaction>> mergeOpenTransactions(
       List<BrokerMessage.OpenTransaction> reports) {

@@ -207,7 +207,12 @@ public final class VerdictAdmin implements OutcomeResolver {
         (calls, call) -> calls.keys.queryKey(call, idempotencyKey, creationTime, true));
   }
 
-  /** Returns the transactions that hold back consumers on live brokers, oldest first. */
+  /**
+   * Returns the open transactions, oldest first. Each broker reports only the oldest 10,000 pairs
+   * of a transaction and a partition.
+   *
+   * @throws VerdictException with NO_QUORUM if a partition has no leader or quorum
+   */
   public List<OpenTransaction> listOpenTransactions() {
     return awaitCall(() -> listOpenTransactionsAsync());
   }

@@ -2,6 +2,7 @@ package io.verdict.protocol.message;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,10 +54,29 @@ public sealed interface BrokerMessage extends Message {
   @Tag(4)
   record ListOpenTransactions(long requestId) implements BrokerMessage {}
 
-  /** Answers {@link ListOpenTransactions}, oldest first. */
+  /**
+   * Answers {@link ListOpenTransactions}, oldest first.
+   *
+   * @param coverage null before release 0.5
+   */
   @Tag(5)
-  record OpenTransactionList(long requestId, ErrorCode error, List<OpenTransaction> transactions)
-      implements BrokerMessage {}
+  record OpenTransactionList(
+      long requestId,
+      ErrorCode error,
+      List<OpenTransaction> transactions,
+      @TaggedField(0) @Nullable ListCoverage coverage)
+      implements BrokerMessage {
+    /** A list has only the oldest transactions, and each once for each of its partitions. */
+    public static final int MAX_COUNT = 10_000;
+  }
+
+  /**
+   * The partitions for which a broker answers.
+   *
+   * @param groupIds those that it leads with a quorum
+   * @param partitionCount all partitions in its metadata, including those that a client cannot see
+   */
+  record ListCoverage(List<Integer> groupIds, int partitionCount) {}
 
   /**
    * Adds a consumer group's offsets to a transaction. It is idempotent, and goes to the leader of

@@ -1,6 +1,5 @@
 package io.verdict.protocol.netty;
 
-import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +16,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.util.NetUtil;
 import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.ControllerMessage;
+import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.message.NodeMessage.GetNodeStatus;

@@ -1,8 +1,8 @@
 package io.verdict.server.gateway;
 
-import io.verdict.protocol.message.GatewayMessage.ClientClosed;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.verdict.protocol.message.GatewayMessage.ClientClosed;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
@@ -81,7 +81,9 @@ final class ForwardingQueues {
     }
   }
 
-  /** Only this message, or the close of its connection, frees the receiver's state of a producer. */
+  /**
+   * Only this message, or the close of its connection, frees the receiver's state of a producer.
+   */
   void sendToAll(ClientClosed closed) {
     backlogs.forEach(
         (connection, backlog) -> {

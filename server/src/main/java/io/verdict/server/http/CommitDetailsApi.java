@@ -39,7 +39,8 @@ record CommitDetailsApi(
         .thenCompose(report -> addDetails(report, records.equals("true"), request.memory()));
   }
 
-  private CompletableFuture<Result> addDetails(Report report, boolean includesRecords, BodyBudget.Reservation memory) {
+  private CompletableFuture<Result> addDetails(
+      Report report, boolean includesRecords, BodyBudget.Reservation memory) {
     if (!report.outcome().equals("COMMITTED")) {
       return CompletableFuture.completedFuture(new Result(report, null));
     }

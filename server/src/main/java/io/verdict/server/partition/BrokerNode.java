@@ -2,10 +2,10 @@ package io.verdict.server.partition;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.BrokerMessage.ListCoverage;
 import io.verdict.protocol.message.BrokerMessage.ListOpenTransactions;
 import io.verdict.protocol.message.BrokerMessage.OpenTransaction;
 import io.verdict.protocol.message.BrokerMessage.OpenTransactionList;
-import io.verdict.protocol.net.EventLoop;
 import io.verdict.runtime.Worker;
 import io.verdict.server.partition.log.ReplicaSetBudgets;
 import io.verdict.server.raft.ReplicaHost;
@@ -20,8 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The brokers of all of one node's event loops. Any thread may call its methods. */
 public final class BrokerNode {
-  /** Keeps a listing far below the message size limit. The oldest transactions are listed. */
-  private static final int MAX_LISTED_TRANSACTIONS = 10_000;
+  private record Listing(List<OpenTransaction> transactions, List<Integer> servedGroupIds) {}
 
   private final BrokerConfig config;
   private final ReplicaSetBudgets stateBudgets;
@@ -44,12 +43,14 @@ public final class BrokerNode {
         .register(
             ListOpenTransactions.class,
             (connection, request) ->
-                listOpenTransactions(
-                    context.loop(),
-                    transactions ->
-                        connection.send(
-                            new OpenTransactionList(
-                                request.requestId(), ErrorCode.NONE, transactions))));
+                collectListing(
+                    0,
+                    new Listing(List.of(), List.of()),
+                    listing ->
+                        context
+                            .loop()
+                            .execute(
+                                () -> connection.send(toResponse(context, request, listing)))));
     return broker;
   }
 
@@ -58,42 +59,45 @@ public final class BrokerNode {
     return brokers.get(GroupIds.getLoopIndex(groupId, brokers.length()));
   }
 
-  /**
-   * Reports the open transactions of this node's partition leaders, oldest first, on {@code loop}.
-   */
-  public void listOpenTransactions(EventLoop loop, Consumer<List<OpenTransaction>> callback) {
-    collectTransactions(
-        0, List.of(), transactions -> loop.execute(() -> callback.accept(transactions)));
+  private static OpenTransactionList toResponse(
+      LoopContext context, ListOpenTransactions request, Listing listing) {
+    int partitionCount = context.cluster().getMetadata().getPartitions().size();
+    return new OpenTransactionList(
+        request.requestId(),
+        ErrorCode.NONE,
+        listing.transactions(),
+        new ListCoverage(listing.servedGroupIds(), partitionCount));
   }
 
-  private void collectTransactions(
-      int loopIndex, List<OpenTransaction> collected, Consumer<List<OpenTransaction>> callback) {
+  private void collectListing(int loopIndex, Listing collected, Consumer<Listing> callback) {
     if (loopIndex == brokers.length()) {
       callback.accept(collected);
       return;
     }
     Broker broker = brokers.get(loopIndex);
     if (broker == null) {
-      collectTransactions(loopIndex + 1, collected, callback);
+      collectListing(loopIndex + 1, collected, callback);
     } else {
       broker
           .getLoop()
-          .execute(
-              () ->
-                  collectTransactions(
-                      loopIndex + 1, mergeTransactions(broker, collected), callback));
+          .execute(() -> collectListing(loopIndex + 1, addLeaders(broker, collected), callback));
     }
   }
 
-  private static List<OpenTransaction> mergeTransactions(
-      Broker broker, List<OpenTransaction> collected) {
-    List<OpenTransaction> transactions = new ArrayList<>(collected);
+  private static Listing addLeaders(Broker broker, Listing collected) {
+    List<OpenTransaction> transactions = new ArrayList<>(collected.transactions());
+    List<Integer> servedGroupIds = new ArrayList<>(collected.servedGroupIds());
     for (Partition partition : broker.getPartitions()) {
       if (partition.isLeader()) {
-        transactions.addAll(partition.listOpenTransactions(MAX_LISTED_TRANSACTIONS));
+        transactions.addAll(partition.listOpenTransactions(OpenTransactionList.MAX_COUNT));
+        if (partition.getReplica().hasQuorum()) {
+          servedGroupIds.add(partition.getGroupId());
+        }
       }
     }
     transactions.sort(Comparator.comparingLong(OpenTransaction::ageMillis).reversed());
-    return transactions.subList(0, Math.min(transactions.size(), MAX_LISTED_TRANSACTIONS));
+    return new Listing(
+        transactions.subList(0, Math.min(transactions.size(), OpenTransactionList.MAX_COUNT)),
+        servedGroupIds);
   }
 }

@@ -325,7 +325,7 @@ public final class MessageGuard {
     addRule(
         ListOpenTransactions.class,
         (principal, list) -> authorizeOnCluster(principal, DESCRIBE),
-        (list, error) -> new OpenTransactionList(list.requestId(), error, List.of()));
+        (list, error) -> new OpenTransactionList(list.requestId(), error, List.of(), null));
     addRule(
         GetClientTraffic.class,
         (principal, request) -> authorizeOnCluster(principal, DESCRIBE),

@@ -2,7 +2,7 @@ package io.verdict.server.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Test;
+
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.MetadataDelta.Change;
@@ -14,6 +14,7 @@ import io.verdict.server.controller.AdminValidator.Rejection;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.junit.jupiter.api.Test;
 
 class MetadataSizeLimitTest {
   private final MetadataImage image = new MetadataImage();
@@ -27,8 +28,7 @@ class MetadataSizeLimitTest {
 
     assertThat(MetadataDelta.CODEC.encode(image.createSnapshot(), Versions.V4).length)
         .isBetween(11 << 20, 12 << 20);
-    limit.checkOperation(
-        new AdminOperation.DeleteTopic("any"), createTopic());
+    limit.checkOperation(new AdminOperation.DeleteTopic("any"), createTopic());
     applyChange(new MetadataDelta.SetClusterSettings(Versions.V5, Timing.DEFAULT));
     addTopics(9);
   }

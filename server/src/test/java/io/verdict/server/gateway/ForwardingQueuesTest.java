@@ -1,7 +1,7 @@
 package io.verdict.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import io.verdict.protocol.message.GatewayMessage.ClientClosed;
 import io.verdict.protocol.message.GatewayMessage.ProbeLeader;
 import io.verdict.protocol.net.EventLoop;
@@ -10,6 +10,7 @@ import io.verdict.server.partition.RecordingConnection;
 import io.verdict.server.runtime.MemoryBudget;
 import io.verdict.testkit.simulator.Simulator;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 
 /** A receiver must learn of every producer's close, or it keeps that producer's state forever. */
 class ForwardingQueuesTest {

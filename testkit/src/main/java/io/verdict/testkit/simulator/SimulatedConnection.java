@@ -1,8 +1,8 @@
 package io.verdict.testkit.simulator;
 
-import io.verdict.protocol.InvariantViolation;
 import static java.util.Objects.requireNonNull;
 
+import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;

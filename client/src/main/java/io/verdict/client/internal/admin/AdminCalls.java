@@ -3,6 +3,7 @@ package io.verdict.client.internal.admin;
 import io.verdict.client.ClusterStatus;
 import io.verdict.client.FinalOutcome;
 import io.verdict.client.OpenTransaction;
+import io.verdict.client.OpenTransactionListing;
 import io.verdict.client.TopicDescription;
 import io.verdict.client.TransactionStatus;
 import io.verdict.client.VerdictException;
@@ -21,7 +22,6 @@ import io.verdict.protocol.message.HealthMessage;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage;
 import io.verdict.protocol.metadata.AdminOperation;
-import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.MetadataImage;
 import io.verdict.protocol.metadata.PartitionSummary;
@@ -37,12 +37,9 @@ import io.verdict.protocol.transaction.KeyHandle;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -54,6 +51,7 @@ public final class AdminCalls {
   public final AdminSession session;
   public final KeyCalls keys;
   private final PartitionSummaryCalls summaries;
+  private final OpenTransactionCalls openTransactions;
   private final EventLoop loop;
   private final ClusterView view;
   private final long timeoutNanos;
@@ -63,6 +61,7 @@ public final class AdminCalls {
     session = new AdminSession(loop, config);
     keys = new KeyCalls(session, loop);
     summaries = new PartitionSummaryCalls(session, loop);
+    openTransactions = new OpenTransactionCalls(session, loop);
     view = session.cluster;
     timeoutNanos = config.getNanos("default.api.timeout.ms");
   }
@@ -203,8 +202,7 @@ public final class AdminCalls {
   }
 
   public List<OpenTransaction> mergeOpenTransactions(List<BrokerMessage.OpenTransaction> reports) {
-    return OpenTransaction.mergeReports(
-        reports, session.getDescription().clusterId(), view.getMetadata());
+    return openTransactions.mergeReports(reports);
   }
 
   public ClusterMetadata copyMetadata() {
@@ -272,13 +270,22 @@ public final class AdminCalls {
   }
 
   public void listOpenTransactions(Call<List<OpenTransaction>> call) {
+    requestListing(
+        call,
+        listing -> {
+          listing.checkCoverage();
+          call.complete(listing.transactions());
+        });
+  }
+
+  public void requestListing(Call<?> call, Consumer<OpenTransactionListing> callback) {
     // Transactions stay open while there is no quorum, so any list of brokers must then suffice.
     long deadlineNanos =
         loop.getMonotonicNanos() + new ClientTiming(view.getTiming()).getControllerSilenceNanos();
     call.runWhen(
         "the controllers",
         () -> view.isMetadataCaughtUp() || loop.getMonotonicNanos() >= deadlineNanos,
-        () -> call.runWithMetadata(() -> requestOpenTransactions(call, call::complete)));
+        () -> call.runWithMetadata(() -> openTransactions.requestListing(call, callback)));
   }
 
   /**
@@ -289,17 +296,16 @@ public final class AdminCalls {
       Call<Optional<TransactionHandle>> call, String transactionalId) {
     call.runWithCurrentMetadata(
         () ->
-            requestOpenTransactions(
+            openTransactions.requestListing(
                 call,
-                open -> {
-                  // The local metadata selected the brokers, and the summary covers the hidden
-                  // topics.
-                  checkPartitionsAvailable(summaries.countVisiblePartitions());
+                listing -> {
+                  listing.checkCoverage();
+                  // Brokers of an earlier release do not count the hidden topics' partitions.
                   summaries.requestSummary(
                       call,
                       summary -> {
                         checkPartitionsAvailable(summary);
-                        requestLatestTransaction(call, transactionalId, open);
+                        requestLatestTransaction(call, transactionalId, listing.transactions());
                       });
                 }));
   }
@@ -354,35 +360,6 @@ public final class AdminCalls {
                     .anyMatch(candidate -> candidate.handle().transactionId().equals(next)))
         .findFirst()
         .orElse(known);
-  }
-
-  private void requestOpenTransactions(Call<?> call, Consumer<List<OpenTransaction>> callback) {
-    List<BrokerMessage.OpenTransaction> reports = new ArrayList<>();
-    Set<Integer> pendingNodeIds = new HashSet<>();
-    for (BrokerMetadata broker : view.getMetadata().getBrokers()) {
-      if (broker.alive()) {
-        long requestId = session.createRequestId();
-        pendingNodeIds.add(broker.nodeId());
-        call.sendRequest(
-            requestId,
-            GroupIds.METADATA,
-            broker.nodeId(),
-            new BrokerMessage.ListOpenTransactions(requestId),
-            response -> {
-              reports.addAll(((BrokerMessage.OpenTransactionList) response).transactions());
-              pendingNodeIds.remove(broker.nodeId());
-            });
-      }
-    }
-    call.runWhen(
-        "the brokers",
-        () -> pendingNodeIds.stream().noneMatch(this::isBrokerAlive),
-        () -> callback.accept(mergeOpenTransactions(reports)));
-  }
-
-  private boolean isBrokerAlive(int nodeId) {
-    BrokerMetadata broker = view.getMetadata().getBroker(nodeId);
-    return broker != null && broker.alive();
   }
 
   private boolean hasNode(int nodeId) {

@@ -15,12 +15,6 @@ import java.util.function.Consumer;
 record PartitionSummaryCalls(AdminSession session, EventLoop loop) {
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** Counts only the partitions that this client may describe. */
-  PartitionSummary countVisiblePartitions() {
-    return PartitionSummary.countPartitions(
-        session.cluster.getMetadata(), groupId -> true, session.cluster::hasQuorum);
-  }
-
   /** Reports a summary that is at least as recent as this client's metadata. */
   void requestSummary(Call<?> call, Consumer<PartitionSummary> callback) {
     ClusterView view = session.cluster;

@@ -1,12 +1,13 @@
 package io.verdict.server.partition.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+
 import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.AuditMessage.FindRecords;
+import io.verdict.protocol.message.AuditMessage.FoundBatch;
+import io.verdict.protocol.message.AuditMessage.FoundRecords;
 import io.verdict.protocol.message.BrokerMessage.Write;
+import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.server.partition.BrokerFixture;
@@ -15,9 +16,9 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import io.verdict.protocol.message.AuditMessage.FindRecords;
-import io.verdict.protocol.message.AuditMessage.FoundBatch;
-import io.verdict.protocol.message.AuditMessage.FoundRecords;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A search finds what the log retains, reports no unproven deletion, and has a bounded answer. */
 class TransactionScannerTest {

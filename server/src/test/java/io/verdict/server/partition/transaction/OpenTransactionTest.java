@@ -3,6 +3,7 @@ package io.verdict.server.partition.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.BrokerMessage.ListCoverage;
 import io.verdict.protocol.message.BrokerMessage.ListOpenTransactions;
 import io.verdict.protocol.message.BrokerMessage.OpenTransaction;
 import io.verdict.protocol.message.BrokerMessage.OpenTransactionList;
@@ -235,5 +236,23 @@ class OpenTransactionTest {
     assertThat(list.transactions())
         .extracting(OpenTransaction::transactionId)
         .containsExactly(first, second);
+  }
+
+  @Test
+  void listDoesNotCoverAPartitionWithoutAQuorum() {
+    assertThat(requestCoverage()).isEqualTo(new ListCoverage(List.of(BrokerFixture.GROUP_ID), 1));
+
+    fixture.nodes.get(1).losePower();
+    fixture.nodes.get(2).losePower();
+    fixture.runForMillis(5_000);
+
+    assertThat(requestCoverage()).isEqualTo(new ListCoverage(List.of(), 1));
+  }
+
+  private ListCoverage requestCoverage() {
+    producer.getConnection().responses.clear();
+    producer.sendMessage(new ListOpenTransactions(5));
+    fixture.runForMillis(10);
+    return ((OpenTransactionList) producer.getConnection().responses.get(0)).coverage();
   }
 }
