@@ -16,6 +16,7 @@
 without their row. So the branch must answer `SELECT 1` before its prepare. With another database, or a connection that the application has closed, it must appear in `recover` instead.
 
 **`XAER_NOTA`** cannot tell a branch that another instance settled from one that an asynchronous replica lost. A marker row could, but it would add a table and a write to every checkout.
+Release 0.5.0 [compares WAL positions](../bugs/jdbc/failover-loses-row-silently.md) instead.
 
 **Beside an outbox.** `benchmarks/libraries/JdbcBenchmark.java` with 16 threads in a closed loop, three alternating runs of 8 s. PostgreSQL, four nodes and the load shared
 3 cores, with only the first-tier compiler. Rows and records agreed in every run.

@@ -8,8 +8,10 @@ import io.verdict.jdbc.JdbcCommitter;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
+import java.sql.DatabaseMetaData;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -30,7 +32,7 @@ final class JdbcCheckout implements AutoCloseable {
   /** The steps at which a fault can occur, and the XA method that follows each. */
   enum Step {
     STATEMENTS_RUN("prepare"),
-    /** Only a checkout that has closed its connection lists the branches. */
+    /** Only a call on another database than PostgreSQL lists the branches. */
     UNVERIFIED("recover"),
     /** The hook runs after this method instead. */
     PREPARED("prepare"),
@@ -50,20 +52,29 @@ final class JdbcCheckout implements AutoCloseable {
 
   final List<BranchAlert> alerts = new CopyOnWriteArrayList<>();
   final JdbcCommitter<String, String> committer;
+
+  /** Its connections report another database product. */
+  final JdbcCommitter<String, String> genericCommitter;
+
+  final PGXADataSource dataSource = new PGXADataSource();
   final VerdictAdmin admin;
   private final VerdictProducer<String, String> producer;
   private final Map<Step, Hook> hooks = new ConcurrentHashMap<>();
   private final Thread caller = Thread.currentThread();
 
   JdbcCheckout(String servers, String url) {
-    Map<String, String> properties = Map.of("bootstrap.servers", servers);
-    producer = VerdictProducer.open(properties, new StringSerializer(), new StringSerializer());
+    this(Map.of("bootstrap.servers", servers), Map.of(), url);
+  }
+
+  JdbcCheckout(Map<String, String> properties, Map<String, String> producerOverrides, String url) {
+    Map<String, String> producerProperties = new HashMap<>(properties);
+    producerProperties.putAll(producerOverrides);
+    producer =
+        VerdictProducer.open(producerProperties, new StringSerializer(), new StringSerializer());
     admin = VerdictAdmin.open(properties);
-    PGXADataSource dataSource = new PGXADataSource();
     dataSource.setUrl(url);
-    committer =
-        JdbcCommitter.open(
-            producer, admin, addHooks(XADataSource.class, dataSource), 8, alerts::add);
+    committer = openCommitter(/* hidesProduct= */ false);
+    genericCommitter = openCommitter(/* hidesProduct= */ true);
   }
 
   /** Arguments: bootstrap servers, JDBC URL, the step at which the process halts, an order id. */
@@ -85,15 +96,8 @@ final class JdbcCheckout implements AutoCloseable {
 
   /** The row and the record have the order's id and a value that is unique to this call. */
   Outcome placeOrder(String orderId) throws SQLException {
-    return committer.commitWork(
-        orderId,
-        connection -> {
-          List<ProducerRecord<String, String>> records = insertOrder(connection, orderId);
-          if (hooks.containsKey(Step.UNVERIFIED)) {
-            connection.close();
-          }
-          return records;
-        });
+    return (hooks.containsKey(Step.UNVERIFIED) ? genericCommitter : committer)
+        .commitWork(orderId, connection -> insertOrder(connection, orderId));
   }
 
   static List<ProducerRecord<String, String>> insertOrder(Connection connection, String orderId)
@@ -109,11 +113,18 @@ final class JdbcCheckout implements AutoCloseable {
   @Override
   public void close() {
     committer.close();
+    genericCommitter.close();
     producer.close();
     admin.close();
   }
 
-  private <T> T addHooks(Class<T> type, Object target) {
+  private JdbcCommitter<String, String> openCommitter(boolean hidesProduct) {
+    XADataSource source = addHooks(XADataSource.class, dataSource, hidesProduct);
+    // Both resolvers see the same branches, so one's alerts suffice.
+    return JdbcCommitter.open(producer, admin, source, 8, hidesProduct ? alert -> {} : alerts::add);
+  }
+
+  private <T> T addHooks(Class<T> type, Object target, boolean hidesProduct) {
     return type.cast(
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
@@ -137,9 +148,16 @@ final class JdbcCheckout implements AutoCloseable {
                   return hooks.remove(step).runCall(() -> vote);
                 }
               }
+              if (method.getName().equals("getDatabaseProductName")) {
+                return "Another database";
+              }
               Class<?> resultType = method.getReturnType();
-              return resultType == XAConnection.class || resultType == XAResource.class
-                  ? addHooks(resultType, original.call())
+              boolean leadsToProduct =
+                  resultType == Connection.class || resultType == DatabaseMetaData.class;
+              return resultType == XAConnection.class
+                      || resultType == XAResource.class
+                      || (hidesProduct && leadsToProduct)
+                  ? addHooks(resultType, original.call(), hidesProduct)
                   : original.call();
             }));
   }

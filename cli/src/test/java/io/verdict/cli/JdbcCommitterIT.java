@@ -14,10 +14,14 @@ import io.verdict.client.MockVerdictProducer;
 import io.verdict.client.Outcome;
 import io.verdict.client.Unknown;
 import io.verdict.client.VerdictException;
+import io.verdict.jdbc.BranchAlert;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.transaction.Handle;
+import io.verdict.protocol.transaction.TransactionHandle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
@@ -25,9 +29,12 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,8 +46,10 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After each test, the rows of PostgreSQL must equal the records, with one for each key. */
 @EnabledIfEnvironmentVariable(named = PostgresqlServer.DIRECTORY_VARIABLE, matches = ".+")
@@ -62,6 +71,9 @@ class JdbcCommitterIT {
     cluster = TestCluster.startCluster(3, 3);
     // Without a unique index, only the XID keeps a duplicate's row out.
     database.runSql("CREATE TABLE orders (value text); CREATE TABLE carts (id text PRIMARY KEY)");
+    database.runSql(
+        "CREATE ROLE tenant ROLE %s; GRANT ALL ON orders TO tenant"
+            .formatted(PostgresqlServer.APPLICATION_ROLE));
     String otherHandle = new MockVerdictProducer<>().beginTransaction().getHandle().toString();
     FOREIGN_IDS.addAll(
         List.of(
@@ -70,7 +82,9 @@ class JdbcCommitterIT {
             formatXid(0x56524454, "global", "branch"),
             formatXid(0x56524454, otherHandle.substring(5), otherHandle.substring(0, 5))));
     for (String id : FOREIGN_IDS) {
-      database.runSql("BEGIN; PREPARE TRANSACTION '%s'".formatted(id));
+      database.runSql(
+          "BEGIN; SET ROLE %s; PREPARE TRANSACTION '%s'"
+              .formatted(PostgresqlServer.APPLICATION_ROLE, id));
     }
     checkout = new JdbcCheckout(cluster.processes().getBootstrapServers(), database.getUrl());
     checkout.admin.createTopic(JdbcCheckout.TOPIC, 1, Map.of());
@@ -125,24 +139,234 @@ class JdbcCommitterIT {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void commitsNothingAfterAFailedStatementThatTheApplicationIgnores(boolean closesConnection) {
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void commitsNothingAfterAFailedStatementThatTheApplicationIgnores(
+      boolean closesConnection, boolean isGeneric) {
     assertThatThrownBy(
             () ->
-                checkout.committer.commitWork(
-                    "ignored",
-                    connection -> {
-                      var records = JdbcCheckout.insertOrder(connection, "ignored");
-                      try (Statement statement = connection.createStatement()) {
-                        assertThat(catchThrowable(() -> statement.execute("SELECT 1 / 0")))
-                            .isNotNull();
-                      }
-                      if (closesConnection) {
-                        connection.close();
-                      }
-                      return records;
-                    }))
+                (isGeneric ? checkout.genericCommitter : checkout.committer)
+                    .commitWork(
+                        "ignored",
+                        connection -> {
+                          var records = JdbcCheckout.insertOrder(connection, "ignored");
+                          try (Statement statement = connection.createStatement()) {
+                            assertThat(catchThrowable(() -> statement.execute("SELECT 1 / 0")))
+                                .isNotNull();
+                          }
+                          if (closesConnection) {
+                            connection.close();
+                          }
+                          return records;
+                        }))
         .isInstanceOf(SQLException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SET LOCAL ROLE tenant, false", "SET ROLE tenant, false", "SET ROLE tenant, true"})
+  void commitsTheRowOfAnotherRole(String sql, boolean closesConnection) throws SQLException {
+    String orderId = "role-" + UUID.randomUUID();
+    Outcome outcome =
+        checkout.committer.commitWork(
+            orderId,
+            connection -> {
+              runSql(connection, sql);
+              var records = JdbcCheckout.insertOrder(connection, orderId);
+              if (closesConnection) {
+                connection.close();
+              }
+              return records;
+            });
+
+    assertThat(outcome).isInstanceOf(Committed.class);
+    List<String> rows = listRows(orderId);
+    settleAsSuperuser();
+    assertThat(rows).hasSize(1);
+  }
+
+  @Test
+  void runsDeferredTriggersInTheRoleOfTheStatements() throws SQLException {
+    database.runSql(
+        """
+        CREATE TABLE checked (id text); GRANT ALL ON checked TO tenant;
+        CREATE FUNCTION report_role() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN RAISE EXCEPTION ''role %'', current_user; END';
+        CREATE CONSTRAINT TRIGGER late AFTER INSERT ON checked INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION report_role()
+        """);
+
+    assertThatThrownBy(
+            () -> commitSql("deferred", "SET LOCAL ROLE tenant; INSERT INTO checked VALUES ('')"))
+        .hasStackTraceContaining("role tenant");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void passesNoConnectionStateToTheNextCall(boolean isGeneric) throws SQLException {
+    var committer = isGeneric ? checkout.genericCommitter : checkout.committer;
+    List<String> states = new ArrayList<>();
+    List<String> processIds = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      Outcome outcome =
+          committer.commitWork(
+              "state-" + UUID.randomUUID(),
+              connection -> {
+                states.add(connection.getNetworkTimeout() + " " + describeSession(connection));
+                processIds.add(runSql(connection, "SELECT pg_backend_pid()"));
+                connection.setSchema("tenant");
+                connection.setNetworkTimeout(Runnable::run, 123_000);
+                runSql(connection, "SET shop.tenant = 'a'; SET application_name = 'leaked'");
+                runSql(connection, "SELECT pg_advisory_lock(pg_backend_pid())");
+                return List.of();
+              });
+      assertThat(outcome).isInstanceOf(Committed.class);
+    }
+
+    assertThat(states).containsOnly(states.get(0));
+    assertThat(Set.copyOf(processIds)).hasSize(isGeneric ? 3 : 1);
+  }
+
+  @Test
+  void leavesADatabaseThatIsReadOnly() throws Exception {
+    try (PostgresqlServer standby = database.createStandby()) {
+      standby.startServer();
+      try (var instance = openCheckout(standby.getUrl())) {
+        assertThatThrownBy(() -> instance.placeOrder("demoted")).hasMessageContaining("read-only");
+
+        instance.dataSource.setUrl(database.getUrl());
+
+        assertThat(instance.placeOrder("demoted")).isInstanceOf(Committed.class);
+      }
+    }
+  }
+
+  @Test
+  void reportsTheSqlStateOfAFailedPrepare() {
+    // PostgreSQL cannot prepare a transaction that has used a temporary table.
+    assertThatThrownBy(() -> commitSql("temporary", "CREATE TEMPORARY TABLE scratch (id text)"))
+        .isInstanceOfSatisfying(
+            SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo("0A000"));
+  }
+
+  @Test
+  void settlesOtherBranchesAndAlertsIfTheDatabaseRefusesSome() throws SQLException {
+    List<TransactionHandle> refusedHandles = new ArrayList<>();
+    try {
+      for (int index = 0; index < 24; index++) {
+        boolean isRefused = index < 20;
+        var handle = (TransactionHandle) commitSql("abandoned-" + index, "SELECT 1").handle();
+        String text = handle.toString();
+        database.runSql(
+            "BEGIN; SET ROLE %s; PREPARE TRANSACTION '%s'"
+                .formatted(
+                    isRefused ? "tenant" : PostgresqlServer.APPLICATION_ROLE,
+                    formatXid(0x56524454, text.substring(5), text.substring(0, 5))));
+        if (isRefused) {
+          refusedHandles.add(handle);
+        }
+      }
+
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () -> {
+                assertThat(listPreparedIds()).hasSize(FOREIGN_IDS.size() + refusedHandles.size());
+                assertThat(checkout.alerts)
+                    .extracting(BranchAlert::handle)
+                    .containsExactlyInAnyOrderElementsOf(refusedHandles);
+              });
+    } finally {
+      settleAsSuperuser();
+      checkout.alerts.clear();
+    }
+  }
+
+  @Test
+  void alertsForExactlyTheRowsThatAFailoverLoses() throws Exception {
+    try (PostgresqlServer primary = PostgresqlServer.createServer();
+        var instance = openCheckout(primary.getUrl())) {
+      primary.runSql("CREATE TABLE carts (id text)");
+      commitSql(instance, "replicated", "INSERT INTO carts VALUES ('replicated')");
+      // The standby gets the statement of this call, but not its prepare.
+      List<PostgresqlServer> standbys = new ArrayList<>();
+      instance.addHook(
+          Step.STATEMENTS_RUN,
+          original -> {
+            standbys.add(primary.createStandby());
+            return original.call();
+          });
+      List<Handle> lostHandles = new ArrayList<>();
+      for (String id : List.of("partial", "lost-1", "lost-2")) {
+        lostHandles.add(commitSql(instance, id, "INSERT INTO carts VALUES ('lost')").handle());
+      }
+
+      try (PostgresqlServer standby = standbys.get(0)) {
+        primary.crashServer();
+        standby.startServer();
+        standby.promoteServer();
+        // These transactions reuse the ids of the lost ones.
+        for (int index = 0; index < 5; index++) {
+          standby.runSql("INSERT INTO carts VALUES ('later')");
+        }
+        instance.dataSource.setUrl(standby.getUrl());
+
+        await().atMost(TIMEOUT).until(() -> instance.alerts.size() >= lostHandles.size());
+        assertThat(standby.runSql("SELECT DISTINCT id FROM carts"))
+            .containsExactlyInAnyOrder("replicated", "later");
+        assertThat(instance.alerts)
+            .<Handle>extracting(BranchAlert::handle)
+            .containsExactlyInAnyOrderElementsOf(lostHandles);
+      } finally {
+        primary.startServer();
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only an instance's own memory has the WAL positions of its branches",
+      withExceptions = ConditionTimeoutException.class)
+  void alertsIfAFailoverLosesTheRowOfAnInstanceThatHasEnded() throws Exception {
+    try (PostgresqlServer primary = PostgresqlServer.createServer();
+        PostgresqlServer standby = primary.createStandby()) {
+      try (var ended = openCheckout(primary.getUrl())) {
+        primary.runSql("CREATE TABLE carts (id text)");
+        commitSql(ended, "unreported", "INSERT INTO carts VALUES ('lost')");
+      }
+      primary.crashServer();
+      standby.startServer();
+      standby.promoteServer();
+      primary.startServer();
+
+      try (var successor = openCheckout(standby.getUrl())) {
+        await().atMost(Duration.ofSeconds(5)).until(() -> !successor.alerts.isEmpty());
+      }
+    }
+  }
+
+  @Test
+  void looksUpAKeyOnlyUntilTheCommitTimeout() throws IOException {
+    Map<String, String> properties =
+        Map.of("bootstrap.servers", cluster.processes().getBootstrapServers());
+    try (var instance =
+        new JdbcCheckout(properties, Map.of("commit.timeout.ms", "500"), database.getUrl())) {
+      Outcome outcome =
+          await()
+              .pollInSameThread()
+              .atMost(TIMEOUT)
+              .until(
+                  () ->
+                      instance.committer.commitWork(
+                          "no-quorum",
+                          connection -> {
+                            cluster.processes().killCluster();
+                            throw new SQLException("Injected");
+                          }),
+                  result -> ((Unknown) result).attemptCount() > 0);
+
+      assertThat(((Unknown) outcome).detail()).contains("Injected", "commit.timeout.ms");
+    } finally {
+      cluster.processes().startCluster();
+    }
   }
 
   @Test
@@ -324,6 +548,51 @@ class JdbcCommitterIT {
       }
       var result = TestCluster.runCommand(arguments.toArray(String[]::new));
       assertThat(result.exitCode()).as(result.error()).isZero();
+    }
+  }
+
+  private static JdbcCheckout openCheckout(String url) {
+    return new JdbcCheckout(cluster.processes().getBootstrapServers(), url);
+  }
+
+  private static Committed commitSql(String key, String sql) throws SQLException {
+    return commitSql(checkout, key, sql);
+  }
+
+  /** Commits no record. */
+  private static Committed commitSql(JdbcCheckout instance, String key, String sql)
+      throws SQLException {
+    return (Committed)
+        instance.committer.commitWork(
+            key,
+            connection -> {
+              runSql(connection, sql);
+              return List.of();
+            });
+  }
+
+  /** Returns the first value of the result, if there is one. */
+  private static String runSql(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      return statement.execute(sql) && statement.getResultSet().next()
+          ? statement.getResultSet().getString(1)
+          : "";
+    }
+  }
+
+  private static String describeSession(Connection connection) throws SQLException {
+    return runSql(
+        connection,
+        """
+        SELECT concat(current_schema, current_setting('application_name'),
+          current_setting('shop.tenant', true),
+          (SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()))
+        """);
+  }
+
+  private static void settleAsSuperuser() throws SQLException {
+    for (String id : database.runSql("SELECT gid FROM pg_prepared_xacts WHERE owner = 'tenant'")) {
+      database.runSql("COMMIT PREPARED '%s'".formatted(id));
     }
   }
 

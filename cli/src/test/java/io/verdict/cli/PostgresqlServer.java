@@ -25,7 +25,38 @@ record PostgresqlServer(Path directory, int port) implements AutoCloseable {
 
   private static final String USER_NAME = "postgres";
 
-  static PostgresqlServer createServer() throws IOException {
+  /** Applications are no superusers, who may finish any prepared transaction. */
+  static final String APPLICATION_ROLE = "checkout";
+
+  static PostgresqlServer createServer() throws IOException, SQLException {
+    PostgresqlServer server = reserveServer();
+    server.runProgram("initdb", "--auth=trust", "--username=" + USER_NAME, "--no-sync");
+    server.startServer();
+    server.runSql(
+        "CREATE ROLE %1$s LOGIN; ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO %1$s"
+            .formatted(APPLICATION_ROLE));
+    return server;
+  }
+
+  /** Returns a stopped, asynchronous standby of this server. */
+  PostgresqlServer createStandby() throws IOException {
+    PostgresqlServer standby = reserveServer();
+    standby.runProgram(
+        "pg_basebackup",
+        "--host=127.0.0.1",
+        "--port=" + port,
+        "--username=" + USER_NAME,
+        "--checkpoint=fast",
+        "--no-sync",
+        "--write-recovery-conf");
+    return standby;
+  }
+
+  void promoteServer() throws IOException {
+    runProgram("pg_ctl", "promote");
+  }
+
+  private static PostgresqlServer reserveServer() throws IOException {
     Path directory = Files.createTempDirectory("verdict-postgresql-");
     if (IS_ROOT) {
       Files.setOwner(
@@ -35,14 +66,15 @@ record PostgresqlServer(Path directory, int port) implements AutoCloseable {
               .getUserPrincipalLookupService()
               .lookupPrincipalByName(USER_NAME));
     }
-    PostgresqlServer server = new PostgresqlServer(directory, FreePorts.reserveRange(1));
-    server.runProgram("initdb", "--auth=trust", "--username=" + USER_NAME, "--no-sync");
-    server.startServer();
-    return server;
+    return new PostgresqlServer(directory, FreePorts.reserveRange(1));
   }
 
   String getUrl() {
-    return "jdbc:postgresql://127.0.0.1:%d/postgres?user=%s".formatted(port, USER_NAME);
+    return getUrl(APPLICATION_ROLE);
+  }
+
+  private String getUrl(String role) {
+    return "jdbc:postgresql://127.0.0.1:%d/postgres?user=%s".formatted(port, role);
   }
 
   void startServer() throws IOException {
@@ -55,10 +87,10 @@ record PostgresqlServer(Path directory, int port) implements AutoCloseable {
     runProgram("pg_ctl", "stop", "--mode=immediate");
   }
 
-  /** Returns the first column of the result, if there is one. */
+  /** Runs as a superuser, and returns the first column of the result, if there is one. */
   List<String> runSql(String sql) throws SQLException {
     List<String> values = new ArrayList<>();
-    try (Connection connection = DriverManager.getConnection(getUrl());
+    try (Connection connection = DriverManager.getConnection(getUrl(USER_NAME));
         Statement statement = connection.createStatement()) {
       if (statement.execute(sql)) {
         for (ResultSet rows = statement.getResultSet(); rows.next(); ) {

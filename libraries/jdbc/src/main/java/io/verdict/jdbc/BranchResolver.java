@@ -37,18 +37,28 @@ final class BranchResolver implements AutoCloseable {
   private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(5);
 
   private static final Duration ALERT_INTERVAL = Duration.ofMinutes(1);
+
+  /** A single refusal may come from another instance that is settling the same branch. */
+  private static final int ALERT_REFUSAL_COUNT = 3;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(BranchResolver.class);
 
   private static final class Branch {
     final long discoveryNanos = System.nanoTime();
     long nextQueryNanos = discoveryNanos + SCAN_INTERVAL.toNanos();
+    long nextAlertNanos = discoveryNanos;
+    int refusalCount;
     @Nullable CompletableFuture<State> query;
+
+    /** Set if a failover has lost the branch. It is the alert's cause if the records committed. */
+    @Nullable XAException loss;
   }
 
   private final VerdictAdmin admin;
   private final UUID clusterId;
   private final XADataSource dataSource;
   private final Consumer<BranchAlert> alertHandler;
+  private final FailoverDetector failoverDetector;
   private final Map<TransactionHandle, Branch> branches = new HashMap<>();
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
@@ -64,10 +74,12 @@ final class BranchResolver implements AutoCloseable {
       VerdictAdmin admin,
       UUID clusterId,
       XADataSource dataSource,
+      FailoverDetector failoverDetector,
       Consumer<BranchAlert> alertHandler) {
     this.admin = admin;
     this.clusterId = clusterId;
     this.dataSource = dataSource;
+    this.failoverDetector = failoverDetector;
     this.alertHandler = alertHandler;
   }
 
@@ -87,7 +99,7 @@ final class BranchResolver implements AutoCloseable {
   private void runScan() {
     try {
       if (session == null) {
-        session = new XaSession(dataSource.getXAConnection(), alertHandler);
+        session = new XaSession(dataSource, alertHandler);
       }
       scanBranches(session);
       hasScanFailed = false;
@@ -103,17 +115,30 @@ final class BranchResolver implements AutoCloseable {
   private void scanBranches(XaSession database) throws SQLException, XAException {
     Set<TransactionHandle> prepared = new HashSet<>(database.listPreparedBranches());
     prepared.removeIf(handle -> !handle.clusterId().equals(clusterId));
-    branches.keySet().retainAll(prepared);
-    for (TransactionHandle handle : prepared) {
-      Branch branch = branches.computeIfAbsent(handle, unused -> new Branch());
-      CompletableFuture<State> query = branch.query;
-      if (query != null && query.isDone()) {
-        // If settling fails, the next scan passes this branch and reaches the others.
-        branch.query = null;
-        applyQuery(database, handle, branch, query);
-      } else if (query == null && System.nanoTime() - branch.nextQueryNanos >= 0) {
-        branch.query = startQuery(handle, branch);
-      }
+    branches
+        .entrySet()
+        .removeIf(entry -> entry.getValue().loss == null && !prepared.contains(entry.getKey()));
+    prepared.forEach(this::getOrAddBranch);
+    PostgresqlSession postgresql = database.getPostgresql();
+    if (postgresql != null) {
+      failoverDetector
+          .takeLostBranches(postgresql)
+          .forEach((handle, loss) -> getOrAddBranch(handle).loss = loss);
+    }
+    branches.forEach((handle, branch) -> advanceBranch(database, handle, branch));
+  }
+
+  private Branch getOrAddBranch(TransactionHandle handle) {
+    return branches.computeIfAbsent(handle, unused -> new Branch());
+  }
+
+  private void advanceBranch(XaSession database, TransactionHandle handle, Branch branch) {
+    CompletableFuture<State> query = branch.query;
+    if (query != null && query.isDone()) {
+      branch.query = null;
+      applyQuery(database, handle, branch, query);
+    } else if (query == null && System.nanoTime() - branch.nextQueryNanos >= 0) {
+      branch.query = startQuery(handle, branch);
     }
   }
 
@@ -126,8 +151,7 @@ final class BranchResolver implements AutoCloseable {
   }
 
   private void applyQuery(
-      XaSession database, TransactionHandle handle, Branch branch, CompletableFuture<State> query)
-      throws SQLException, XAException {
+      XaSession database, TransactionHandle handle, Branch branch, CompletableFuture<State> query) {
     State state;
     try {
       state = query.join();
@@ -135,13 +159,39 @@ final class BranchResolver implements AutoCloseable {
       if (failure.getCause() instanceof Exception cause
           && !(cause instanceof VerdictException refusal && refusal.isRetriable())) {
         branch.nextQueryNanos = System.nanoTime() + ALERT_INTERVAL.toNanos();
+        // Nothing can settle a lost branch, so its alert does not repeat.
+        branch.loss = null;
         alertHandler.accept(new BranchAlert(handle, cause));
       }
       return;
     }
-    if (state != State.OPEN) {
+    if (state == State.OPEN) {
+      return;
+    }
+    XAException loss = branch.loss;
+    if (loss == null) {
+      settleBranch(database, handle, branch, state);
+      return;
+    }
+    branch.loss = null;
+    if (state == State.COMMITTED) {
+      alertHandler.accept(new BranchAlert(handle, loss));
+    }
+  }
+
+  /** A failure delays no other branch. If it is the connection's, the next scan replaces that. */
+  private void settleBranch(
+      XaSession database, TransactionHandle handle, Branch branch, State state) {
+    try {
       database.settleBranch(handle, state == State.COMMITTED);
       LOGGER.info("Settled the prepared database transaction {} as {}", handle, state);
+    } catch (SQLException | XAException | RuntimeException failure) {
+      if (++branch.refusalCount >= ALERT_REFUSAL_COUNT
+          && System.nanoTime() - branch.nextAlertNanos >= 0) {
+        branch.nextAlertNanos = System.nanoTime() + ALERT_INTERVAL.toNanos();
+        String message = "The database refuses to settle %s as %s".formatted(handle, state);
+        alertHandler.accept(new BranchAlert(handle, new SQLException(message, failure)));
+      }
     }
   }
 

@@ -22,8 +22,11 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import javax.sql.XADataSource;
 import javax.transaction.xa.XAException;
@@ -41,10 +44,16 @@ public final class JdbcCommitter<K, V> implements AutoCloseable {
   private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(1);
   private static final Logger LOGGER = LoggerFactory.getLogger(JdbcCommitter.class);
 
+  /**
+   * @param remainingTimeout what the commit has left of {@code commit.timeout.ms}
+   */
+  private record Attempt(Outcome outcome, Duration remainingTimeout) {}
+
   private final VerdictProducer<K, V> producer;
   private final VerdictAdmin admin;
   private final XADataSource dataSource;
   private final Consumer<BranchAlert> alertHandler;
+  private final FailoverDetector failoverDetector = new FailoverDetector();
   private final BranchResolver resolver;
   private final Semaphore connectionPermits;
   private final Deque<XaSession> idleSessions = new ConcurrentLinkedDeque<>();
@@ -62,9 +71,15 @@ public final class JdbcCommitter<K, V> implements AutoCloseable {
     alertHandler =
         alert -> {
           LOGGER.error("Database transaction {} needs an operator", alert.handle(), alert.cause());
-          applicationHandler.accept(alert);
+          try {
+            applicationHandler.accept(alert);
+          } catch (RuntimeException failure) {
+            LOGGER.error("The alert handler failed for transaction {}", alert.handle(), failure);
+          }
         };
-    resolver = new BranchResolver(admin, producer.getClusterId(), dataSource, alertHandler);
+    resolver =
+        new BranchResolver(
+            admin, producer.getClusterId(), dataSource, failoverDetector, alertHandler);
     connectionPermits = new Semaphore(maxConnectionCount, /* fair= */ true);
   }
 
@@ -123,14 +138,14 @@ public final class JdbcCommitter<K, V> implements AutoCloseable {
       return new Unknown(keyHandle, Unknown.Reason.INTERRUPTED, 0, "The thread was interrupted");
     }
     Transaction transaction;
-    Outcome outcome;
+    Attempt attempt;
     try {
       try {
         transaction =
             keyCreationTime == null
                 ? producer.beginTransaction(idempotencyKey)
                 : producer.beginTransaction(idempotencyKey, keyCreationTime);
-        outcome = runAttempt(transaction, work);
+        attempt = runAttempt(transaction, work);
       } finally {
         connectionPermits.release();
       }
@@ -138,16 +153,22 @@ public final class JdbcCommitter<K, V> implements AutoCloseable {
       return new Unknown(keyHandle, refusal.getReason(), 0, String.valueOf(refusal.getMessage()));
     } catch (SQLException | RuntimeException failure) {
       // A duplicate's statements typically fail, because its rows exist.
-      Optional<Outcome> keyOutcome = findKeyOutcome(keyHandle, keyCreationTime, failure.toString());
+      Optional<Outcome> keyOutcome =
+          findKeyOutcome(
+              keyHandle, keyCreationTime, failure.toString(), producer.getCommitTimeout());
       if (keyOutcome.isEmpty()) {
         throw failure;
       }
       return keyOutcome.get();
     }
-    return outcome.match(
-        committed -> committed,
-        aborted -> convertAbort(keyHandle, keyCreationTime, transaction, aborted),
-        unknown -> new Unknown(keyHandle, unknown.reason(), 1, unknown.detail()));
+    return attempt
+        .outcome()
+        .match(
+            committed -> committed,
+            aborted ->
+                convertAbort(
+                    keyHandle, keyCreationTime, transaction, aborted, attempt.remainingTimeout()),
+            unknown -> new Unknown(keyHandle, unknown.reason(), 1, unknown.detail()));
   }
 
   /**
@@ -158,7 +179,7 @@ public final class JdbcCommitter<K, V> implements AutoCloseable {
     try (XaSession session = openSession()) {
       session.settleBranch(handle, isCommitted);
     } catch (XAException failure) {
-      throw convertFailure(handle, failure);
+      throw XaSession.convertFailure(handle, failure);
     }
   }
 
@@ -171,7 +192,7 @@ public final class JdbcCommitter<K, V> implements AutoCloseable {
   }
 
   /** After an exception, no commit request was sent. */
-  private Outcome runAttempt(Transaction transaction, DatabaseWork<K, V> work) throws SQLException {
+  private Attempt runAttempt(Transaction transaction, DatabaseWork<K, V> work) throws SQLException {
     TransactionHandle handle = transaction.getHandle();
     XaSession session = null;
     Outcome outcome = null;
@@ -182,13 +203,20 @@ public final class JdbcCommitter<K, V> implements AutoCloseable {
       }
       session.runBranch(handle, work).forEach(record -> producer.sendRecord(transaction, record));
       boolean isPrepared = session.prepareBranch(handle);
+      long commitStartNanos = System.nanoTime();
       outcome = producer.commitTransaction(transaction);
+      Duration remainingTimeout =
+          producer.getCommitTimeout().minusNanos(System.nanoTime() - commitStartNanos);
+      WalPosition position = session.getPosition();
+      if (isPrepared && position != null && !(outcome instanceof Aborted)) {
+        failoverDetector.addBranch(handle, position);
+      }
       if (isPrepared && !(outcome instanceof Unknown)) {
         settleOwnBranch(session, handle, outcome instanceof Committed);
       }
-      return outcome;
+      return new Attempt(outcome, remainingTimeout);
     } catch (XAException failure) {
-      throw convertFailure(handle, failure);
+      throw XaSession.convertFailure(handle, failure);
     } finally {
       if (outcome == null) {
         producer.abortTransaction(transaction);
@@ -208,15 +236,15 @@ public final class JdbcCommitter<K, V> implements AutoCloseable {
     }
   }
 
-  /** After the database's restart, each idle connection would fail one more call. */
+  /** After the database's restart or demotion, each idle connection would fail one more call. */
   private void releaseSession(XaSession session) {
-    boolean isIdle = session.isIdle();
-    if (isIdle) {
+    boolean isReusable = session.resetSession();
+    if (isReusable) {
       idleSessions.addFirst(session);
     } else {
       session.close();
     }
-    if (isClosed || !isIdle) {
+    if (isClosed || !isReusable) {
       closeIdleSessions();
     }
   }
@@ -226,36 +254,57 @@ public final class JdbcCommitter<K, V> implements AutoCloseable {
       KeyHandle keyHandle,
       @Nullable Instant keyCreationTime,
       Transaction transaction,
-      Aborted aborted) {
+      Aborted aborted,
+      Duration timeout) {
     if (aborted.keyWinner() != null) {
       return createDuplicate(aborted.keyWinner());
     }
     Unknown.Reason reason =
         transaction.hasRejectedRecord()
             ? Unknown.Reason.REJECTED
-            : aborted.reason() == AbortReason.FENCED
+            : aborted.reason() == AbortReason.FENCED && awaitFencing(transaction, timeout)
                 ? Unknown.Reason.FENCED
                 : Unknown.Reason.TIMED_OUT;
     Unknown unknown = new Unknown(keyHandle, reason, 1, aborted.detail());
     return aborted.reason() == AbortReason.KEY_CLOSED
-        ? findKeyOutcome(keyHandle, keyCreationTime, aborted.detail()).orElse(unknown)
+        ? findKeyOutcome(keyHandle, keyCreationTime, aborted.detail(), timeout).orElse(unknown)
         : unknown;
+  }
+
+  /** The cluster also closes the epoch of an idle producer, which then reopens it. */
+  private static boolean awaitFencing(Transaction transaction, Duration timeout) {
+    try {
+      return transaction.awaitFencing(timeout);
+    } catch (InterruptedException interrupt) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
   }
 
   /** Returns nothing if the key is certainly undecided. */
   private Optional<Outcome> findKeyOutcome(
-      KeyHandle keyHandle, @Nullable Instant keyCreationTime, String detail) {
+      KeyHandle keyHandle, @Nullable Instant keyCreationTime, String detail, Duration timeout) {
+    BiFunction<Unknown.Reason, String, Optional<Outcome>> createUnknown =
+        (reason, cause) -> Optional.of(new Unknown(keyHandle, reason, 1, detail + "; " + cause));
     KeyStatus status;
     try {
-      status = admin.lookupKey(keyHandle.key(), keyCreationTime);
-    } catch (VerdictException failure) {
+      status =
+          admin
+              .lookupKeyAsync(keyHandle.key(), keyCreationTime)
+              .get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException failure) {
+      return createUnknown.apply(
+          Unknown.Reason.TIMED_OUT, "commit.timeout.ms elapsed while looking up the key");
+    } catch (InterruptedException interrupt) {
+      Thread.currentThread().interrupt();
+      return createUnknown.apply(Unknown.Reason.INTERRUPTED, "the thread was interrupted");
+    } catch (ExecutionException failure) {
+      // Only a closed admin client fails with another exception.
       Unknown.Reason reason =
-          switch (failure.getErrorCode()) {
-            case EXPIRED -> Unknown.Reason.EXPIRED;
-            case OUTCOME_LOST -> Unknown.Reason.OUTCOME_LOST;
-            default -> failure.isRetriable() ? Unknown.Reason.TIMED_OUT : Unknown.Reason.REJECTED;
-          };
-      return Optional.of(new Unknown(keyHandle, reason, 1, detail + "; " + failure.getMessage()));
+          failure.getCause() instanceof VerdictException cause
+              ? convertLookupFailure(cause)
+              : Unknown.Reason.CLOSED;
+      return createUnknown.apply(reason, String.valueOf(failure.getMessage()));
     }
     return switch (status.state()) {
       case COMMITTED -> Optional.of(createDuplicate(requireNonNull(status.winner())));
@@ -264,8 +313,16 @@ public final class JdbcCommitter<K, V> implements AutoCloseable {
     };
   }
 
+  private static Unknown.Reason convertLookupFailure(VerdictException failure) {
+    return switch (failure.getErrorCode()) {
+      case EXPIRED -> Unknown.Reason.EXPIRED;
+      case OUTCOME_LOST -> Unknown.Reason.OUTCOME_LOST;
+      default -> failure.isRetriable() ? Unknown.Reason.TIMED_OUT : Unknown.Reason.REJECTED;
+    };
+  }
+
   private XaSession openSession() throws SQLException {
-    return new XaSession(dataSource.getXAConnection(), alertHandler);
+    return new XaSession(dataSource, alertHandler);
   }
 
   private void closeIdleSessions() {
@@ -276,10 +333,5 @@ public final class JdbcCommitter<K, V> implements AutoCloseable {
 
   private static Committed createDuplicate(TransactionHandle winner) {
     return new Committed(winner, /* duplicate= */ true, 1, List.of());
-  }
-
-  private static SQLException convertFailure(TransactionHandle handle, XAException failure) {
-    return new SQLException(
-        "XA error %d in transaction %s: %s".formatted(failure.errorCode, handle, failure), failure);
   }
 }

@@ -2,16 +2,17 @@ package io.verdict.jdbc;
 
 import io.verdict.protocol.transaction.TransactionHandle;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import javax.sql.XAConnection;
+import javax.sql.XADataSource;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,19 +25,42 @@ final class XaSession implements AutoCloseable {
 
   private final XAConnection xaConnection;
   private final Consumer<BranchAlert> alertHandler;
+  private final @Nullable PostgresqlSession postgresql;
   private boolean isIdle = true;
+  private @Nullable WalPosition position;
 
-  /** Whether {@link #probeTransaction} has shown that the branch has no failed statement. */
-  private boolean isProbed;
-
-  XaSession(XAConnection xaConnection, Consumer<BranchAlert> alertHandler) {
-    this.xaConnection = xaConnection;
+  XaSession(XADataSource dataSource, Consumer<BranchAlert> alertHandler) throws SQLException {
     this.alertHandler = alertHandler;
+    xaConnection = dataSource.getXAConnection();
+    try {
+      postgresql = PostgresqlSession.openSession(xaConnection);
+    } catch (SQLException | RuntimeException failure) {
+      close();
+      throw failure;
+    }
   }
 
-  /** Returns whether its latest branch has certainly ended, so that it can run another. */
-  boolean isIdle() {
-    return isIdle;
+  /** Returns null for another database. */
+  @Nullable PostgresqlSession getPostgresql() {
+    return postgresql;
+  }
+
+  /** Returns that of the latest branch, or null unless it has written to PostgreSQL. */
+  @Nullable WalPosition getPosition() {
+    return position;
+  }
+
+  /**
+   * Returns whether the session can run another branch, in the state of a new connection. JDBC has
+   * no portable way to reset a connection, so that is true only for PostgreSQL.
+   */
+  boolean resetSession() {
+    try {
+      return isIdle && postgresql != null && postgresql.resetState();
+    } catch (SQLException | RuntimeException failure) {
+      LOGGER.debug("Cannot reset a database connection", failure);
+      return false;
+    }
   }
 
   /** Runs {@code work} in a new branch. If that throws, the branch is rolled back. */
@@ -50,7 +74,7 @@ final class XaSession implements AutoCloseable {
     List<ProducerRecord<K, V>> records;
     try {
       records = work.runStatements(connection);
-      isProbed = probeTransaction(connection, handle);
+      position = postgresql == null ? null : postgresql.finishStatements(connection);
     } catch (SQLException | RuntimeException failure) {
       try {
         getResource().end(xid, XAResource.TMFAIL);
@@ -71,7 +95,7 @@ final class XaSession implements AutoCloseable {
       isIdle = true;
       return false;
     }
-    if (!isProbed && !listPreparedBranches().contains(handle)) {
+    if (postgresql == null && !listPreparedBranches().contains(handle)) {
       throw new SQLTransactionRollbackException(
           "The database rolled back transaction %s instead of preparing it, as after a failed statement"
               .formatted(handle));
@@ -118,35 +142,22 @@ final class XaSession implements AutoCloseable {
         .toList();
   }
 
+  /** Keeps the SQLState, by which an application tells a serialization failure, for example. */
+  static SQLException convertFailure(TransactionHandle handle, XAException failure) {
+    String message =
+        "XA error %d in transaction %s: %s".formatted(failure.errorCode, handle, failure);
+    return failure.getCause() instanceof SQLException cause
+        ? new SQLException(
+            message + ": " + cause.getMessage(), cause.getSQLState(), cause.getErrorCode(), failure)
+        : new SQLException(message, failure);
+  }
+
   @Override
   public void close() {
     try {
       xaConnection.close();
     } catch (SQLException failure) {
       LOGGER.debug("Cannot close a database connection", failure);
-    }
-  }
-
-  /**
-   * After a failed statement, PostgreSQL executes PREPARE TRANSACTION as a successful ROLLBACK, but
-   * refuses any query. That query is far cheaper than a list of all prepared branches.
-   *
-   * @return false for another database, or if the application has closed {@code connection}
-   */
-  private static boolean probeTransaction(Connection connection, TransactionHandle handle)
-      throws SQLException {
-    if (connection.isClosed()
-        || !connection.getMetaData().getDatabaseProductName().equals("PostgreSQL")) {
-      return false;
-    }
-    try (PreparedStatement probe = connection.prepareStatement("SELECT 1")) {
-      probe.execute();
-      return true;
-    } catch (SQLException failure) {
-      throw new SQLTransactionRollbackException(
-          "The database cannot prepare transaction %s: %s".formatted(handle, failure.getMessage()),
-          failure.getSQLState(),
-          failure);
     }
   }
 

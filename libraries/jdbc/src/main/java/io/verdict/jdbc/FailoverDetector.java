@@ -1,0 +1,98 @@
+package io.verdict.jdbc;
+
+import io.verdict.jdbc.PostgresqlSession.Timeline;
+import io.verdict.protocol.transaction.TransactionHandle;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import javax.transaction.xa.XAException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds this instance's branches that a promoted standby lacks. A branch whose position follows the
+ * promotion's is lost. The standby has seen the transaction id of any other branch, so it has not
+ * assigned that id again, and the id's status is the branch's.
+ */
+final class FailoverDetector {
+  private static final int MAX_BRANCH_COUNT = 100_000;
+  private static final Logger LOGGER = LoggerFactory.getLogger(FailoverDetector.class);
+
+  private static final class Branch {
+    final TransactionHandle handle;
+    final WalPosition position;
+
+    /** The latest timeline that is known to contain it. Only the resolver's thread changes it. */
+    long timeline;
+
+    Branch(TransactionHandle handle, WalPosition position) {
+      this.handle = handle;
+      this.position = position;
+      timeline = position.timeline();
+    }
+  }
+
+  /** The latest prepared branches whose records may have committed. */
+  private final Deque<Branch> branches = new ArrayDeque<>();
+
+  synchronized void addBranch(TransactionHandle handle, WalPosition position) {
+    if (branches.size() == MAX_BRANCH_COUNT) {
+      branches.removeFirst();
+    }
+    branches.addLast(new Branch(handle, position));
+  }
+
+  /** Returns each lost branch once, with the cause for its alert. */
+  Map<TransactionHandle, XAException> takeLostBranches(PostgresqlSession database)
+      throws SQLException {
+    Timeline timeline = database.getTimeline();
+    List<Branch> unverified = listOtherTimelines(timeline.number());
+    Map<TransactionHandle, XAException> losses = new LinkedHashMap<>();
+    if (unverified.isEmpty()) {
+      return losses;
+    }
+    Set<Long> abortedIds =
+        database.selectAbortedIds(
+            unverified.stream().map(branch -> branch.position.transactionId()).toList());
+    for (Branch branch : unverified) {
+      if (branch.timeline + 1 != timeline.number() || timeline.startLsn().isEmpty()) {
+        losses.put(branch.handle, createCause(XAException.XA_HEURHAZ, "may have lost", timeline));
+      } else if (branch.position.lsn() > timeline.startLsn().getAsLong()
+          || abortedIds.contains(branch.position.transactionId())) {
+        losses.put(branch.handle, createCause(XAException.XA_HEURRB, "has lost", timeline));
+      } else {
+        branch.timeline = timeline.number();
+      }
+    }
+    synchronized (this) {
+      branches.removeIf(branch -> losses.containsKey(branch.handle));
+    }
+    LOGGER.warn(
+        "The database has failed over to timeline {}, and may lack {} of this instance's latest {}"
+            + " transactions. Those of instances that have ended cannot be checked",
+        timeline.number(),
+        losses.size(),
+        unverified.size());
+    return losses;
+  }
+
+  private synchronized List<Branch> listOtherTimelines(long timeline) throws SQLException {
+    if (!branches.isEmpty() && branches.getLast().timeline > timeline) {
+      throw new SQLException("The resolver's connection leads to a former primary");
+    }
+    return branches.stream().filter(branch -> branch.timeline < timeline).toList();
+  }
+
+  private static XAException createCause(int errorCode, String result, Timeline timeline) {
+    XAException cause =
+        new XAException(
+            "The records have committed, but the database's failover to timeline %d %s the transaction"
+                .formatted(timeline.number(), result));
+    cause.errorCode = errorCode;
+    return cause;
+  }
+}
