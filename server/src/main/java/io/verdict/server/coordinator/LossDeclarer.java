@@ -33,6 +33,7 @@ record LossDeclarer(LoopContext context, Replica replica, LossPolicy policy) {
   byte[] createRestoreCommand(ShardState state) {
     return createCommand(
         state,
+        state.getLossHistory().getWallClockMillis(),
         UnappliedTail.readTail(replica, state).createWithholding(),
         Objects.requireNonNull(policy.restorePoint()).settlements().get(replica.getGroupId()));
   }
@@ -53,6 +54,7 @@ record LossDeclarer(LoopContext context, Replica replica, LossPolicy policy) {
 
   byte[] createCommand(
       ShardState state,
+      long provenWallClockMillis,
       StateRecord.WithholdOutcomes withholding,
       StateRecord.@Nullable SettleTransactions settlement) {
     long logTimeMillis = UnappliedTail.readTail(replica, state).logTimeMillis();
@@ -67,7 +69,7 @@ record LossDeclarer(LoopContext context, Replica replica, LossPolicy policy) {
     if (settlement != null) {
       records.add(settlement);
     }
-    return DataLossHistory.createLossEntry(logTimeMillis, records, context.loop().getRandom())
+    return DataLossHistory.createLossEntry(logTimeMillis, provenWallClockMillis, records, context.loop().getRandom())
         .encodePayload();
   }
 }

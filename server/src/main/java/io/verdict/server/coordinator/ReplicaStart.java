@@ -9,8 +9,10 @@ import java.util.concurrent.TimeUnit;
 /**
  * When this process opened a replica, and the entries that it did not know to be committed. A
  * client may later prove that this start followed a rollback of all nodes.
+ *
+ * @param provenWallClockMillis the last time that the committed entries stated, or 0
  */
-record ReplicaStart(Clock clock, long monotonicNanos, WithholdOutcomes tail) {
+record ReplicaStart(Clock clock, long monotonicNanos, long provenWallClockMillis, WithholdOutcomes tail) {
   /** Returns whether the rollback that lost {@code run} may have affected this shard unnoticed. */
   boolean isRollbackUndeclared(ObservedRun run, DataLossHistory lossHistory) {
     if (TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - monotonicNanos)

@@ -147,6 +147,7 @@ final class Shard implements StateMachine {
         new ReplicaStart(
             context.loop(),
             context.loop().getMonotonicNanos(),
+            state.getLossHistory().getWallClockMillis(),
             UnappliedTail.readTail(replica, state).createWithholding());
   }
 
@@ -160,7 +161,7 @@ final class Shard implements StateMachine {
       declarationIndex =
           replica.appendEntry(
               lossDeclarer.createCommand(
-                  state, start.createWithholding(replica.getLastIndex()), /* settlement= */ null));
+                  state, start.provenWallClockMillis(), start.createWithholding(replica.getLastIndex()), /* settlement= */ null));
     } else {
       connection.send(
           new LossMessage.RollbackHandled(report.shard(), report.run().incarnationId()));

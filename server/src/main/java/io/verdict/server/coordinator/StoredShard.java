@@ -1,5 +1,6 @@
 package io.verdict.server.coordinator;
 
+import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.format.LoggedCommit;
 import io.verdict.server.coordinator.format.StateLogEntry;
@@ -18,14 +19,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param logTimeMillis the log time at the end of the log
  * @param tailCommits the commits that follow the stored commit index
+ * @param provenWallClockMillis the last time that the log states up to that index, or 0
  */
-public record StoredShard(long logTimeMillis, List<TailCommit> tailCommits) {
+public record StoredShard(long logTimeMillis, List<TailCommit> tailCommits, @TaggedField(0) long provenWallClockMillis) {
   /** A commit that other replicas may have overwritten. */
   public record TailCommit(
       long logIndex, TransactionId transactionId, @Nullable String idempotencyKey) {}
 
   public static StoredShard readShard(int shard, StoppedReplica replica) {
-    long[] logTimeMillis = {ShardState.readLogTimeMillis(shard, replica.readSnapshotState())};
+    byte[] snapshot = replica.readSnapshotState();
+    long[] logTimeMillis = {ShardState.readLogTimeMillis(shard, snapshot)};
+    long[] wallClockMillis = {ShardState.readWallClockMillis(snapshot)};
     List<TailCommit> tailCommits = new ArrayList<>();
     replica.visitCommands(
         (payload, index) -> {
@@ -36,9 +40,15 @@ public record StoredShard(long logTimeMillis, List<TailCommit> tailCommits) {
               tailCommits.add(
                   new TailCommit(index, commit.transactionId(), commit.idempotencyKey()));
             }
+            return;
+          }
+          for (StateRecord record : entry.records()) {
+            if (record instanceof StateRecord.SetWallClock clock) {
+              wallClockMillis[0] = clock.wallClockMillis();
+            }
           }
         });
-    return new StoredShard(logTimeMillis[0], tailCommits);
+    return new StoredShard(logTimeMillis[0], tailCommits, wallClockMillis[0]);
   }
 
   public List<TailCommit> listCommitsAfter(long logIndex) {
@@ -61,7 +71,7 @@ public record StoredShard(long logTimeMillis, List<TailCommit> tailCommits) {
         new StateRecord.WithholdOutcomes(
             provenIndex + 1, lastIndex, WithheldOutcomes.createRuns(withheldIds));
     return DataLossHistory.createLossEntry(
-            logTimeMillis, List.of(declaration, withholding, settlement), random)
+            logTimeMillis, provenWallClockMillis, List.of(declaration, withholding, settlement), random)
         .encodePayload();
   }
 }

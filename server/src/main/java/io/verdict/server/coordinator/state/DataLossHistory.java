@@ -51,11 +51,21 @@ public final class DataLossHistory {
     losses = new ArrayList<>(image.losses());
   }
 
-  /** Returns the entry that declares a loss after the log time {@code lastLogTimeMillis}. */
+  /**
+   * Returns the entry that declares a loss after the log time {@code lastLogTimeMillis}.
+   *
+   * @param provenWallClockMillis starts the lost interval, so it must be from an entry that precedes
+   *     every lost one. A deposed leader, or one that follows a rollback, logs later times
+   */
   public static StateLogEntry createLossEntry(
-      long lastLogTimeMillis, List<StateRecord> records, RandomGenerator random) {
+      long lastLogTimeMillis,
+      long provenWallClockMillis,
+      List<StateRecord> records,
+      RandomGenerator random) {
     long gapMillis = random.nextLong(MIN_GAP_MILLIS, MAX_GAP_MILLIS);
-    return new StateLogEntry(lastLogTimeMillis + gapMillis, 0, 0, records);
+    List<StateRecord> datedRecords = new ArrayList<>(records);
+    datedRecords.add(0, new StateRecord.SetWallClock(provenWallClockMillis));
+    return new StateLogEntry(lastLogTimeMillis + gapMillis, 0, 0, datedRecords);
   }
 
   Image createImage() {
@@ -65,6 +75,11 @@ public final class DataLossHistory {
   /** Returns false once the log holds a record of cluster version 2. */
   public boolean isEmpty() {
     return wallClockMillis == 0 && losses.isEmpty();
+  }
+
+  /** Returns the last time that the log states, or 0. */
+  public long getWallClockMillis() {
+    return wallClockMillis;
   }
 
   void setWallClock(long millis) {

@@ -142,6 +142,12 @@ public final class ShardState {
         : decodeSnapshot(snapshot).base().base().image().logTimesMillis()[shard];
   }
 
+  public static long readWallClockMillis(byte[] snapshot) {
+    return snapshot.length == 0
+        ? 0
+        : decodeSnapshot(snapshot).base().base().lossHistory().wallClockMillis();
+  }
+
   private ImageV2 createInitialImage() {
     EpochOutbox.Image emptyOutbox = new EpochOutbox.Image(0, List.of());
     return new ImageV2(
