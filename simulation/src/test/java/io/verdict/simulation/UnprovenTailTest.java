@@ -161,7 +161,7 @@ class UnprovenTailTest {
     backup.replaceDisks(nodes);
 
     assertOnlyKeptRecordIsDelivered();
-    assertThat(cluster.getMetadata().getClusterVersion()).isEqualTo(Versions.LATEST);
+    assertThat(cluster.getMetadata().getClusterVersion()).isEqualTo(Versions.V4);
   }
 
   private void assertOnlyKeptRecordIsDelivered() {

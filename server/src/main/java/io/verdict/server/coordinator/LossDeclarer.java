@@ -69,7 +69,8 @@ record LossDeclarer(LoopContext context, Replica replica, LossPolicy policy) {
     if (settlement != null) {
       records.add(settlement);
     }
-    return DataLossHistory.createLossEntry(logTimeMillis, provenWallClockMillis, records, context.loop().getRandom())
+    return DataLossHistory.createLossEntry(
+            logTimeMillis, provenWallClockMillis, records, context.loop().getRandom())
         .encodePayload();
   }
 }

@@ -12,7 +12,8 @@ import java.util.concurrent.TimeUnit;
  *
  * @param provenWallClockMillis the last time that the committed entries stated, or 0
  */
-record ReplicaStart(Clock clock, long monotonicNanos, long provenWallClockMillis, WithholdOutcomes tail) {
+record ReplicaStart(
+    Clock clock, long monotonicNanos, long provenWallClockMillis, WithholdOutcomes tail) {
   /** Returns whether the rollback that lost {@code run} may have affected this shard unnoticed. */
   boolean isRollbackUndeclared(ObservedRun run, DataLossHistory lossHistory) {
     if (TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - monotonicNanos)

@@ -161,7 +161,10 @@ final class Shard implements StateMachine {
       declarationIndex =
           replica.appendEntry(
               lossDeclarer.createCommand(
-                  state, start.provenWallClockMillis(), start.createWithholding(replica.getLastIndex()), /* settlement= */ null));
+                  state,
+                  start.provenWallClockMillis(),
+                  start.createWithholding(replica.getLastIndex()),
+                  /* settlement= */ null));
     } else {
       connection.send(
           new LossMessage.RollbackHandled(report.shard(), report.run().incarnationId()));

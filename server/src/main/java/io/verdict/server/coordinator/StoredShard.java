@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param tailCommits the commits that follow the stored commit index
  * @param provenWallClockMillis the last time that the log states up to that index, or 0
  */
-public record StoredShard(long logTimeMillis, List<TailCommit> tailCommits, @TaggedField(0) long provenWallClockMillis) {
+public record StoredShard(
+    long logTimeMillis, List<TailCommit> tailCommits, @TaggedField(0) long provenWallClockMillis) {
   /** A commit that other replicas may have overwritten. */
   public record TailCommit(
       long logIndex, TransactionId transactionId, @Nullable String idempotencyKey) {}
@@ -71,7 +72,10 @@ public record StoredShard(long logTimeMillis, List<TailCommit> tailCommits, @Tag
         new StateRecord.WithholdOutcomes(
             provenIndex + 1, lastIndex, WithheldOutcomes.createRuns(withheldIds));
     return DataLossHistory.createLossEntry(
-            logTimeMillis, provenWallClockMillis, List.of(declaration, withholding, settlement), random)
+            logTimeMillis,
+            provenWallClockMillis,
+            List.of(declaration, withholding, settlement),
+            random)
         .encodePayload();
   }
 }

@@ -54,8 +54,8 @@ public final class DataLossHistory {
   /**
    * Returns the entry that declares a loss after the log time {@code lastLogTimeMillis}.
    *
-   * @param provenWallClockMillis starts the lost interval, so it must be from an entry that precedes
-   *     every lost one. A deposed leader, or one that follows a rollback, logs later times
+   * @param provenWallClockMillis starts the lost interval, so it must be from an entry that
+   *     precedes every lost one. A deposed leader, or one that follows a rollback, logs later times
    */
   public static StateLogEntry createLossEntry(
       long lastLogTimeMillis,
