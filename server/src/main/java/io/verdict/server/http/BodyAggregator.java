@@ -52,7 +52,11 @@ final class BodyAggregator extends HttpObjectAggregator {
   @Override
   protected @Nullable Object newContinueResponse(
       HttpMessage start, int maxContentLength, ChannelPipeline pipeline) {
-    return HttpUtil.is100ContinueExpected(start) && isContentLengthInvalid(start, maxContentLength)
+    // Netty answers other expectations with 417, which would deny a commit that a copy has made.
+    if (!HttpUtil.is100ContinueExpected(start)) {
+      return null;
+    }
+    return isContentLengthInvalid(start, maxContentLength)
         ? refuseOversizedBody((HttpRequest) start)
         : super.newContinueResponse(start, maxContentLength, pipeline);
   }

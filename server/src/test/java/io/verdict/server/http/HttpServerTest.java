@@ -86,6 +86,15 @@ class HttpServerTest {
     assertThat(budget.getUsedBytes()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"other", "", "100-continue, 100-continue"})
+  void ignoresAnUnsupportedExpectation(String expectation) {
+    sendText(HEAD + "Expect: " + expectation + "\r\nContent-Length: 2\r\n\r\n{}");
+
+    assertThat(readOutput()).isEmpty();
+    assertThat(requests).hasSize(1);
+  }
+
   @Test
   void retainsNoInputBufferForChunks() {
     sendText(HEAD + "Transfer-Encoding: chunked\r\n\r\n");
