@@ -1,5 +1,7 @@
 package io.verdict.cli;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static java.util.stream.Collectors.joining;
 
 import io.verdict.client.ToolRequests;
@@ -26,7 +28,7 @@ final class UserCommand {
 
   record UserList(List<ScramUser> users) {}
 
-  @Command(name = "set", description = "Create a user, or replace its password.")
+  @Command(name = "set", description = "Create a user, or replace its password for every mechanism that it has.")
   void setUser(
       @Parameters(paramLabel = "NAME") String name,
       @Option(
@@ -49,12 +51,21 @@ final class UserCommand {
       @Mixin OutputOptions output)
       throws IOException {
     ScramUser user = new ScramUser(name, mechanism.toUpperCase(Locale.ROOT));
-    ScramVerifier verifier =
-        ScramVerifier.fromPassword(user, readPassword(passwordFile), iterationCount);
+    String password = readPassword(passwordFile);
+    ScramVerifier verifier = ScramVerifier.fromPassword(user, password, iterationCount);
     try (VerdictAdmin admin = client.openAdmin()) {
+      // The former password must not stay valid with another mechanism.
+      Set<ScramUser> users = new LinkedHashSet<>(List.of(user));
+      for (ScramUser existing : findUsers(admin, name)) {
+        if (users.add(existing)) {
+          admin.performOperation(
+              new AdminOperation.SetUser(
+                  ScramVerifier.fromPassword(existing, password, iterationCount)));
+        }
+      }
       admin.performOperation(new AdminOperation.SetUser(verifier));
-      output.printReport(
-          user, () -> "Set the %s password of User:%s.".formatted(user.mechanism(), name));
+      String mechanisms = users.stream().map(ScramUser::mechanism).collect(joining(" and "));
+      output.printReport(user, () -> "Set the %s password of User:%s.".formatted(mechanisms, name));
     }
   }
 
@@ -67,9 +78,7 @@ final class UserCommand {
       @Mixin OutputOptions output)
       throws IOException {
     try (VerdictAdmin admin = client.openAdmin()) {
-      List<ScramUser> users =
-          new ToolRequests(admin)
-              .describeAccess().users().stream().filter(user -> user.name().equals(name)).toList();
+      List<ScramUser> users = findUsers(admin, name);
       if (users.isEmpty()) {
         throw new IllegalArgumentException("User '" + name + "' does not exist");
       }
@@ -91,6 +100,11 @@ final class UserCommand {
                     .collect(joining("\n")));
       }
     }
+  }
+
+  private static List<ScramUser> findUsers(VerdictAdmin admin, String name) {
+    return new ToolRequests(admin)
+        .describeAccess().users().stream().filter(user -> user.name().equals(name)).toList();
   }
 
   @SuppressWarnings("SystemConsoleNull") // It is null without a terminal on JDK 17 to 21 and 25.

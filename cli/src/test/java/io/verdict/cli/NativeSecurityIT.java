@@ -1,5 +1,6 @@
 package io.verdict.cli;
 
+import java.nio.file.Files;
 import static io.verdict.protocol.ErrorCode.NOT_AUTHORIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -463,6 +464,18 @@ class NativeSecurityIT {
     secure.runAdminCommand("user delete former");
     secure.waitForMetadata();
     assertThat(findRejection(former, null)).contains("invalid SCRAM-SHA-512 credentials");
+  }
+
+  @Test
+  void replacesThePasswordOfEveryMechanism() throws IOException {
+    Map<String, Object> former = secure.createUser("rotated");
+    Path passwordFile = Files.writeString(secure.directory().resolve("new-password"), "new-secret");
+    secure.runAdminCommand(
+        "user set rotated --mechanism SCRAM-SHA-256 --password-file " + passwordFile);
+    secure.waitForMetadata();
+
+    assertThat(findRejection(former, null)).contains("invalid SCRAM-SHA-512 credentials");
+    assertThat(secure.runCommand(secure.createScramProperties("rotated", "new-secret"), "topic list").exitCode()).isZero();
   }
 
   @Test
