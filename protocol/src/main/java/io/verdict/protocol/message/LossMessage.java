@@ -21,8 +21,8 @@ public sealed interface LossMessage extends Message {
   /**
    * Answers both requests; {@code loss} is null if the shard has declared none.
    *
-   * @param conflictingCutoverCount the shard's number of cutovers, if a {@link DeclareKeyCutover}
-   *     expected another and therefore had no effect
+   * @param conflictingCutoverCount with {@link ErrorCode#CONFLICT}, the shard's number of cutovers,
+   *     if a {@link DeclareKeyCutover} expected another
    */
   @Tag(3)
   record LossStatus(
@@ -120,14 +120,14 @@ public sealed interface LossMessage extends Message {
    * system. It needs cluster version 4. A {@link LossStatus} answers it.
    *
    * @param expectedCutoverCount the number of earlier cutovers, so that a delayed copy cannot
-   *     replace a later one. Release 0.4 sends none
+   *     replace a later one
    */
   @Tag(14)
   record DeclareKeyCutover(
       long requestId,
       int shard,
       long ageMillis,
-      @TaggedField(0) @Nullable Integer expectedCutoverCount)
+      @TaggedField(0) int expectedCutoverCount)
       implements LossMessage {}
 
   /**

@@ -38,8 +38,8 @@ final class CutoverDeclarer {
       return;
     }
     int cutoverCount = state.getKeyCutovers().getCutoverCount();
-    if (request.expectedCutoverCount() != null && request.expectedCutoverCount() != cutoverCount) {
-      connection.send(new LossStatus(request.requestId(), ErrorCode.NONE, null, cutoverCount));
+    if (request.expectedCutoverCount() != cutoverCount) {
+      connection.send(new LossStatus(request.requestId(), ErrorCode.CONFLICT, null, cutoverCount));
       return;
     }
     hasUncommittedCutover = true;

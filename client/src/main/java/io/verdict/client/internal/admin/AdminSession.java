@@ -276,7 +276,9 @@ public final class AdminSession implements ConnectionHandler, ClusterView.Listen
     } else if (message instanceof HealthMessage.TransactionalIdResult result) {
       deliverResponse(result.requestId(), result.error(), message);
     } else if (message instanceof LossMessage.LossStatus status) {
-      deliverResponse(status.requestId(), status.error(), message);
+      // The call repeats a conflicting cutover with the reported count.
+      boolean hasConflict = status.conflictingCutoverCount() != null;
+      deliverResponse(status.requestId(), hasConflict ? ErrorCode.NONE : status.error(), message);
     } else if (message instanceof NodeMessage.ClientTraffic traffic) {
       deliverResponse(traffic.requestId(), traffic.error(), message);
     } else if (message instanceof NodeMessage.NodeStatus status) {
