@@ -2,6 +2,7 @@ package io.verdict.cli;
 
 import io.verdict.cli.warmup.WarmUp;
 import io.verdict.server.node.NodeConfig;
+import io.verdict.server.node.SecuritySettings;
 import io.verdict.server.node.ServerProcess;
 import io.verdict.server.node.Setting;
 import io.verdict.server.node.Settings;
@@ -35,6 +36,7 @@ final class ServerCommand implements Callable<Integer> {
         new WarmUp(
             server.getNode(),
             NodeConfig.parseSettings(settings).roles(),
+            new SecuritySettings(settings, baseDirectory),
             baseDirectory.resolve(settings.getText(Setting.DATA_DIR)));
     warmUp.deleteScratchDirectory();
     if (isWarmUpEnabled) {

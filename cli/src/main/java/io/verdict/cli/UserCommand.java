@@ -1,7 +1,5 @@
 package io.verdict.cli;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static java.util.stream.Collectors.joining;
 
 import io.verdict.client.ToolRequests;
@@ -13,8 +11,10 @@ import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,7 +28,9 @@ final class UserCommand {
 
   record UserList(List<ScramUser> users) {}
 
-  @Command(name = "set", description = "Create a user, or replace its password for every mechanism that it has.")
+  @Command(
+      name = "set",
+      description = "Create a user, or replace its password for every mechanism that it has.")
   void setUser(
       @Parameters(paramLabel = "NAME") String name,
       @Option(

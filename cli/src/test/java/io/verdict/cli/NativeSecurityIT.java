@@ -1,6 +1,5 @@
 package io.verdict.cli;
 
-import java.nio.file.Files;
 import static io.verdict.protocol.ErrorCode.NOT_AUTHORIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -51,6 +50,7 @@ import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.node.NodeConfig.Role;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -475,7 +475,11 @@ class NativeSecurityIT {
     secure.waitForMetadata();
 
     assertThat(findRejection(former, null)).contains("invalid SCRAM-SHA-512 credentials");
-    assertThat(secure.runCommand(secure.createScramProperties("rotated", "new-secret"), "topic list").exitCode()).isZero();
+    assertThat(
+            secure
+                .runCommand(secure.createScramProperties("rotated", "new-secret"), "topic list")
+                .exitCode())
+        .isZero();
   }
 
   @Test

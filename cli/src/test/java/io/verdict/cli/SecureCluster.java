@@ -24,11 +24,20 @@ import javax.net.ssl.TrustManagerFactory;
 import org.awaitility.Awaitility;
 
 /** A SASL_SSL cluster whose super user is the certificate {@code admin}. */
-record SecureCluster(TestCluster cluster, Path directory) implements AutoCloseable {
+public record SecureCluster(TestCluster cluster, Path directory) implements AutoCloseable {
   static final String STORE_PASSWORD = "store-secret-7431";
   static final String USER_PASSWORD = "user-secret-9152";
 
   static SecureCluster startCluster(Path directory, int controllerCount, int brokerCount)
+      throws IOException, GeneralSecurityException, InterruptedException {
+    Map<String, String> settings = createNodeSettings(directory);
+    settings.put("event.loop.count", "2");
+    return new SecureCluster(
+        TestCluster.startCluster(controllerCount, brokerCount, settings), directory);
+  }
+
+  /** Creates the certificates in {@code directory}, and returns a node's security settings. */
+  public static Map<String, String> createNodeSettings(Path directory)
       throws IOException, GeneralSecurityException, InterruptedException {
     createStores(directory);
     Map<String, String> settings = createStoreProperties(directory, "node");
@@ -36,9 +45,7 @@ record SecureCluster(TestCluster cluster, Path directory) implements AutoCloseab
     settings.put("ssl.principal.mapping.rules", "RULE:^CN=(.*)$/$1/");
     settings.put("node.principals", "User:node");
     settings.put("super.users", "User:admin");
-    settings.put("event.loop.count", "2");
-    return new SecureCluster(
-        TestCluster.startCluster(controllerCount, brokerCount, settings), directory);
+    return settings;
   }
 
   /** Creates certificates in {@code directory}; nodes trust all of them but {@code untrusted}. */

@@ -31,14 +31,14 @@ public final class DiskSpace {
         : failure;
   }
 
-  /** Blocks, and repeats {@code write} for as long as it fails for lack of space. */
+  /** Repeats {@code write} while it fails for lack of space, unless the thread is interrupted. */
   public static void retryUntilWritten(Worker.Task write) throws IOException {
     while (true) {
       try {
         write.run();
         return;
       } catch (IOException failure) {
-        if (!isNoSpaceError(failure)) {
+        if (!isNoSpaceError(failure) || Thread.currentThread().isInterrupted()) {
           throw failure;
         }
         Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);

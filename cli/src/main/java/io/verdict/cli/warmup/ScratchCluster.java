@@ -14,8 +14,10 @@ import io.verdict.server.node.Node;
 import io.verdict.server.node.NodeConfig;
 import io.verdict.server.node.NodeConfig.Role;
 import io.verdict.server.node.NodeEnvironment;
+import io.verdict.server.node.SecuritySettings;
 import io.verdict.server.runtime.MemoryConfig;
 import io.verdict.server.runtime.ThreadWorkerFactory;
+import io.verdict.server.security.NodeAuthenticator;
 import io.verdict.server.wal.StorageConfig;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -25,6 +27,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,7 +36,8 @@ import java.util.stream.IntStream;
 
 /**
  * Three nodes in this process, which found their own cluster on loopback ports. All of them have
- * the warmed roles, so that those replicate. Only the first has the other role.
+ * the warmed roles, so that those replicate. Only the first has the other role. They share the
+ * node's heap and disk, so with TLS they serve only the certificates of nodes.
  */
 final class ScratchCluster {
   private static final String HOST = "127.0.0.1";
@@ -54,15 +58,21 @@ final class ScratchCluster {
           new MemoryConfig(NODE_HEAP_BYTES, Map.of()));
 
   private final Set<Role> warmedRoles;
+  private final SecuritySettings security;
   private final Closer resources;
   private final Consumer<Throwable> failureHandler;
   private final List<Address> addresses = new ArrayList<>();
 
   /** Starts the nodes. Closing {@code resources} stops them. */
   ScratchCluster(
-      Set<Role> warmedRoles, Path directory, Closer resources, Consumer<Throwable> failureHandler)
+      Set<Role> warmedRoles,
+      SecuritySettings security,
+      Path directory,
+      Closer resources,
+      Consumer<Throwable> failureHandler)
       throws IOException {
     this.warmedRoles = warmedRoles;
+    this.security = security;
     this.resources = resources;
     this.failureHandler = failureHandler;
     for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
@@ -73,8 +83,10 @@ final class ScratchCluster {
     }
   }
 
-  String getBootstrapServer() {
-    return addresses.get(0).toString();
+  Map<String, Object> createClientProperties() {
+    Map<String, Object> properties = new HashMap<>(security.createLoopbackProperties());
+    properties.put("bootstrap.servers", addresses.get(0).toString());
+    return properties;
   }
 
   int countNodes(Role role) {
@@ -106,9 +118,12 @@ final class ScratchCluster {
     // The loops must stop before the workers, and those before the storage.
     Closer storage = resources.register(Closer.create());
     ThreadWorkerFactory workers = new ThreadWorkerFactory(name, failureHandler);
-    resources.register(workers::close);
+    resources.register(workers::abortWorkers);
     NettyNetwork network = new NettyNetwork(name, 1, Duration.ofMillis(1), failureHandler);
     resources.register(network::close);
+    NodeAuthenticator authenticator = security.createLoopbackAuthenticator(config);
+    network.setAuthenticator(
+        authenticator == null ? null : new ScratchAuthenticator(authenticator));
     Node node =
         Node.startNode(
             config,

@@ -6,8 +6,10 @@ import io.verdict.client.Outcome;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.metadata.AdminOperation;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
@@ -28,6 +30,7 @@ final class ScratchLoad {
   private static final String VALUE = "x".repeat(256);
 
   private static final int CONCURRENT_CALL_COUNT = 128;
+  private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(60);
 
   private final List<VerdictProducer<String, String>> producers = new ArrayList<>();
   private final KafkaConsumer<byte[], byte[]> consumer;
@@ -36,10 +39,14 @@ final class ScratchLoad {
   private int callCount;
 
   /** Creates the topic and opens the clients. Closing {@code resources} closes them. */
-  ScratchLoad(String bootstrapServer, int brokerCount, Closer resources)
-      throws InterruptedException {
-    try (VerdictAdmin admin = VerdictAdmin.open(Map.of("bootstrap.servers", bootstrapServer))) {
+  ScratchLoad(Map<String, Object> clientProperties, int brokerCount, Closer resources)
+      throws IOException, InterruptedException {
+    try (VerdictAdmin admin = VerdictAdmin.open(clientProperties)) {
+      long deadlineNanos = System.nanoTime() + REGISTRATION_TIMEOUT.toNanos();
       while (admin.describeCluster().brokers().size() < brokerCount) {
+        if (System.nanoTime() > deadlineNanos) {
+          throw new IOException("The scratch brokers did not register in " + REGISTRATION_TIMEOUT);
+        }
         Thread.sleep(50);
       }
       admin.performOperation(
@@ -47,28 +54,19 @@ final class ScratchLoad {
     }
     // One producer writes through its gateway, and the other to the leaders.
     for (int connectionCount : new int[] {0, brokerCount}) {
+      Map<String, Object> properties = new HashMap<>(clientProperties);
+      properties.put("max.leader.connections", connectionCount);
       VerdictProducer<String, String> producer =
-          VerdictProducer.open(
-              Map.of(
-                  "bootstrap.servers", bootstrapServer, "max.leader.connections", connectionCount),
-              new StringSerializer(),
-              new StringSerializer());
+          VerdictProducer.open(properties, new StringSerializer(), new StringSerializer());
       resources.register(() -> producer.close(Duration.ZERO));
       producers.add(producer);
     }
+    Map<String, Object> properties = new HashMap<>(clientProperties);
+    properties.putAll(
+        Map.of(
+            "auto.offset.reset", "earliest", "metric.reporters", "", "enable.metrics.push", false));
     consumer =
-        new KafkaConsumer<>(
-            Map.of(
-                "bootstrap.servers",
-                bootstrapServer,
-                "auto.offset.reset",
-                "earliest",
-                "metric.reporters",
-                "",
-                "enable.metrics.push",
-                false),
-            new ByteArrayDeserializer(),
-            new ByteArrayDeserializer());
+        new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     resources.register(() -> consumer.close(CloseOptions.timeout(Duration.ZERO)));
     consumer.assign(
         IntStream.range(0, PARTITION_COUNT)

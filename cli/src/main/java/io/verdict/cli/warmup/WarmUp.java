@@ -7,6 +7,7 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.server.node.Node;
 import io.verdict.server.node.NodeConfig.Role;
 import io.verdict.server.node.NodeLoop;
+import io.verdict.server.node.SecuritySettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,14 +45,16 @@ public final class WarmUp {
 
   private final Node node;
   private final Set<Role> roles;
+  private final SecuritySettings security;
   private final Path dataDirectory;
   private final Path scratchDirectory;
   private final CompletableFuture<Throwable> scratchFailure = new CompletableFuture<>();
   private long startWalPosition;
 
-  public WarmUp(Node node, Set<Role> roles, Path dataDirectory) {
+  public WarmUp(Node node, Set<Role> roles, SecuritySettings security, Path dataDirectory) {
     this.node = node;
     this.roles = roles;
+    this.security = security;
     this.dataDirectory = dataDirectory;
     scratchDirectory = dataDirectory.resolve("warm-up");
   }
@@ -87,9 +90,11 @@ public final class WarmUp {
     try (Closer resources = Closer.create()) {
       resources.register(this::deleteScratchDirectory);
       var cluster =
-          new ScratchCluster(roles, scratchDirectory, resources, scratchFailure::complete);
+          new ScratchCluster(
+              roles, security, scratchDirectory, resources, scratchFailure::complete);
       var load =
-          new ScratchLoad(cluster.getBootstrapServer(), cluster.countNodes(Role.BROKER), resources);
+          new ScratchLoad(
+              cluster.createClientProperties(), cluster.countNodes(Role.BROKER), resources);
       long deadlineNanos = System.nanoTime() + LOAD_TIMEOUT.toNanos();
       while (load.getCommitCount() < COMMIT_COUNT
           && System.nanoTime() < deadlineNanos

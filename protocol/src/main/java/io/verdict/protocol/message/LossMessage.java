@@ -124,10 +124,7 @@ public sealed interface LossMessage extends Message {
    */
   @Tag(14)
   record DeclareKeyCutover(
-      long requestId,
-      int shard,
-      long ageMillis,
-      @TaggedField(0) int expectedCutoverCount)
+      long requestId, int shard, long ageMillis, @TaggedField(0) int expectedCutoverCount)
       implements LossMessage {}
 
   /**

@@ -77,10 +77,28 @@ public record SecuritySettings(Settings settings, Path baseDirectory) {
 
   /** Loads the stores. Returns null for PLAINTEXT. */
   @Nullable NodeAuthenticator createAuthenticator(NodeConfig config) {
+    return createAuthenticator(createClientProperties(), config);
+  }
+
+  /** As {@link #createClientProperties}, for loopback ports that this process has bound. */
+  public Map<String, String> createLoopbackProperties() {
+    Map<String, String> properties = createClientProperties();
+    // The certificate need not name the loopback address.
+    properties.replace(Setting.SSL_ENDPOINT_IDENTIFICATION_ALGORITHM.getKey(), "");
+    return properties;
+  }
+
+  /** For a further node inside this process, which has the same certificate. */
+  public @Nullable NodeAuthenticator createLoopbackAuthenticator(NodeConfig config) {
+    return createAuthenticator(createLoopbackProperties(), config);
+  }
+
+  private @Nullable NodeAuthenticator createAuthenticator(
+      Map<String, String> tlsProperties, NodeConfig config) {
     return getProtocol() == SecurityProtocol.PLAINTEXT
         ? null
         : new NodeAuthenticator(
-            createClientProperties(),
+            tlsProperties,
             config.listAdvertisedAddresses(),
             settings.parseValue(Setting.SSL_PRINCIPAL_MAPPING_RULES, SslPrincipalMapper::fromRules),
             getPrincipals(Setting.NODE_PRINCIPALS),

@@ -52,6 +52,17 @@ public final class ThreadWorkerFactory implements Worker.Factory, AutoCloseable 
     }
   }
 
+  /**
+   * Interrupts the running tasks, and waits for them. That ends a wait for disk space, but may
+   * close the tasks' files, so it suits only data that is about to be deleted.
+   */
+  public void abortWorkers() {
+    synchronized (this) {
+      workers.forEach(worker -> worker.thread.interrupt());
+    }
+    close();
+  }
+
   private final class ThreadWorker implements Worker {
     private final BlockingQueue<Task> tasks = new LinkedBlockingQueue<>();
     private final Thread thread;
