@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -38,8 +39,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Starts a cluster on the data directories of each release, and on its restored backup. {@code
- * -Dwrite.release=VERSION} first writes this version's two archives.
+ * Starts a cluster on the data directories of each release, and on its restored backups. {@code
+ * -Dwrite.release=VERSION} first writes this version's three archives.
  */
 class ReleasedDataIT {
   private static final Path ARCHIVE_DIRECTORY = Path.of("src/test/released-data");
@@ -49,6 +50,8 @@ class ReleasedDataIT {
 
   /** Set in the handles of a cluster that 0.3.0 recovered from one controller and one broker. */
   private static final String RECOVERED_PROPERTY = "recovered";
+
+  private static final String ONLINE_SUFFIX = "-online-backup.zip";
 
   @BeforeAll
   static void writeArchiveIfRequested() throws IOException {
@@ -70,6 +73,11 @@ class ReleasedDataIT {
           cluster,
           version + "-backup.zip",
           name -> name.startsWith(LocalBackup.DIRECTORY_NAME + "/"));
+      writer.writeOnlineBackup();
+      writeArchive(
+          cluster,
+          version + ONLINE_SUFFIX,
+          name -> name.startsWith(LocalOnlineBackup.DIRECTORY_NAME + "/"));
     }
   }
 
@@ -89,6 +97,21 @@ class ReleasedDataIT {
   @ParameterizedTest
   @MethodSource("listArchives")
   void servesEverythingThatTheReleaseStored(Path archive) throws IOException {
+    checkArchive(archive, LocalOnlineBackup::restoreNodes);
+  }
+
+  static Stream<Path> listOnlineBackups() throws IOException {
+    return listArchives().stream().filter(archive -> archive.toString().endsWith(ONLINE_SUFFIX));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listOnlineBackups")
+  void promotesAStandbyOfTheReleasesOnlineBackup(Path archive) throws IOException {
+    checkArchive(archive, LocalOnlineBackup::promoteNodes);
+  }
+
+  private static void checkArchive(Path archive, Consumer<LocalOnlineBackup> restoreOnlineBackup)
+      throws IOException {
     int basePort =
         FreePorts.reserveRange(LocalCluster.Layout.getPortCount(CONTROLLER_COUNT, BROKER_COUNT));
     try (TestCluster cluster =
@@ -96,8 +119,11 @@ class ReleasedDataIT {
         FileSystem zip = FileSystems.newFileSystem(archive)) {
       copyFiles(zip.getPath("/"), cluster.directory(), name -> true);
       LocalBackup backup = new LocalBackup(cluster);
-      boolean isBackup = Files.exists(backup.getDirectory());
-      if (isBackup) {
+      boolean isOnlineBackup = archive.toString().endsWith(ONLINE_SUFFIX);
+      boolean isBackup = isOnlineBackup || Files.exists(backup.getDirectory());
+      if (isOnlineBackup) {
+        restoreOnlineBackup.accept(new LocalOnlineBackup(cluster));
+      } else if (isBackup) {
         cluster.processes().nodes().forEach(backup::restorePart);
       }
       Properties handles = new Properties();

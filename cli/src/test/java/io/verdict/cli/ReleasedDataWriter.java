@@ -87,6 +87,13 @@ final class ReleasedDataWriter {
     cluster.processes().nodes().forEach(new LocalBackup(cluster)::createPart);
   }
 
+  /** Starts the cluster again, and adds two restore points, so that a standby applies one. */
+  void writeOnlineBackup() throws IOException {
+    cluster.processes().startCluster();
+    new LocalOnlineBackup(cluster).createPoint();
+    new LocalOnlineBackup(cluster).createPoint();
+  }
+
   private void writeDeletedTopic() {
     try (VerdictAdmin admin = cluster.openAdmin();
         VerdictProducer<String, String> producer = openProducer("deleted")) {
