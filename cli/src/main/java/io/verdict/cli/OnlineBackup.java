@@ -32,7 +32,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -144,8 +144,10 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
   }
 
   void listChains() throws IOException {
-    List<Catalog.ChainPoints> chains = new Catalog(new Archive(store)).listChains();
-    if (chains.isEmpty()) {
+    List<ArchiveException> damages = new ArrayList<>();
+    List<Catalog.ChainPoints> chains =
+        new Catalog(new Archive(store)).listChains((chain, damage) -> damages.add(damage));
+    if (chains.isEmpty() && damages.isEmpty()) {
       throw new ArchiveException("The backup has no restore point");
     }
 
@@ -164,6 +166,9 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
                       report.pointCount(),
                       report.first().formatText(),
                       report.last().formatText()));
+    }
+    if (!damages.isEmpty()) {
+      throw damages.get(0);
     }
   }
 
@@ -205,7 +210,6 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
   void restoreNode(Manifest point, int nodeId, Path dataDirectory) throws IOException {
     RestoredCluster cluster;
     try (FileDisk disk = FileDisk.open(dataDirectory)) {
-      boolean wasEmpty = disk.listDirectory("").isEmpty();
       try {
         cluster =
             writeDirectory(
@@ -214,9 +218,7 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
                 createReadProgress(point),
                 (archive, target) -> NodeRestorer.restoreNode(archive, point, target));
       } catch (ArchiveException damage) {
-        for (String name : wasEmpty ? disk.listDirectory("") : List.<String>of()) {
-          disk.delete(name);
-        }
+        NodeRestorer.discardRestore(disk, point, nodeId);
         throw damage;
       }
     }
@@ -246,7 +248,7 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
     RestoredCluster cluster;
     try (FileDisk disk = FileDisk.open(dataDirectory)) {
       LongConsumer firstProgress =
-          createReadProgress(new Catalog(new Archive(store)).findPoint(Instant.MAX));
+          createReadProgress(new Catalog(new Archive(store)).findNewestPoint());
       ProgressPrinter printer = new ProgressPrinter(/* printsPoints= */ true);
       LongConsumer progress =
           readBytes -> {
@@ -277,7 +279,9 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
       throws IOException {
     try (BackupRuntime runtime = new BackupRuntime()) {
       AsyncArchive archive = runtime.openArchive(store);
-      Failover failover = new Failover(runtime.loop, archive, standbyName, STALL_TIMEOUT);
+      ProgressPrinter printer = new ProgressPrinter(/* printsPoints= */ false);
+      Failover failover =
+          new Failover(runtime.loop, archive, standbyName, STALL_TIMEOUT, printer::onFailure);
       Supplier<Archiver> createArchiver =
           () ->
               new Archiver(
@@ -285,7 +289,7 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
                   runtime.connectToCluster(requireNonNull(config)),
                   archive,
                   /* backlogBytesPerSecond= */ Double.POSITIVE_INFINITY,
-                  new ProgressPrinter(/* printsPoints= */ false));
+                  printer);
       Promotion promotion =
           runtime.runTask(
               () ->

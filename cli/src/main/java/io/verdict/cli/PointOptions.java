@@ -7,7 +7,6 @@ import io.verdict.server.backup.archive.ObjectStore;
 import io.verdict.server.backup.archive.PointId;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -36,8 +35,9 @@ final class PointOptions {
     }
 
     Catalog catalog = new Catalog(new Archive(store));
-    return id != null
-        ? catalog.readPoint(PointId.parseId(id))
-        : catalog.findPoint(Objects.requireNonNullElse(time, Instant.MAX));
+    if (id != null) {
+      return catalog.readPoint(PointId.parseId(id));
+    }
+    return time == null ? catalog.findNewestPoint() : catalog.findPoint(time);
   }
 }

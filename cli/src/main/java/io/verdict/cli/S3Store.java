@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
@@ -20,6 +21,7 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Error;
@@ -47,6 +49,8 @@ record S3Store(S3Client client, String bucket, String prefix) implements ObjectS
     S3ClientBuilder builder =
         S3Client.builder()
             .httpClientBuilder(UrlConnectionHttpClient.builder())
+            .overrideConfiguration(
+                configuration -> configuration.addExecutionInterceptor(new ContentLengthCheck()))
             // Every object has its own checksum, and some stores reject the SDK's.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
@@ -57,6 +61,11 @@ record S3Store(S3Client client, String bucket, String prefix) implements ObjectS
       builder.region(Region.of(region));
     }
     return builder;
+  }
+
+  @Override
+  public String getUrl() {
+    return CharMatcher.is('/').trimTrailingFrom("s3://" + bucket + "/" + prefix);
   }
 
   @Override
@@ -116,6 +125,7 @@ record S3Store(S3Client client, String bucket, String prefix) implements ObjectS
                 .listObjectsV2Paginator(
                     request -> request.bucket(bucket).prefix(start).delimiter("/"))
                 .stream()
+                .map(S3Store::checkPage)
                 .flatMap(
                     page ->
                         Stream.concat(
@@ -124,6 +134,14 @@ record S3Store(S3Client client, String bucket, String prefix) implements ObjectS
                 .map(key -> CharMatcher.is('/').trimTrailingFrom(key.substring(start.length())))
                 .sorted()
                 .toList());
+  }
+
+  /** The SDK parses an empty body as a listing without objects. Every real page has this field. */
+  private static ListObjectsV2Response checkPage(ListObjectsV2Response page) {
+    if (page.isTruncated() == null) {
+      throw SdkClientException.create("The response to a listing is incomplete");
+    }
+    return page;
   }
 
   @Override

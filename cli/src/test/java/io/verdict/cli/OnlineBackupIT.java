@@ -46,6 +46,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
@@ -157,7 +158,7 @@ class OnlineBackupIT {
         .contains("in use");
 
     List<Path> files;
-    try (Stream<Path> paths = Files.walk(archive)) {
+    try (Stream<Path> paths = Files.walk(archive.resolve("chains"))) {
       files = paths.filter(Files::isRegularFile).toList();
     }
     for (Path file : files) {
@@ -184,9 +185,11 @@ class OnlineBackupIT {
     for (Path file : lastObjects) {
       Files.move(file, moved.resolve(file.getFileName()));
     }
+    Path lostAndFound = Files.createDirectories(target.resolve("lost+found"));
     assertThat(runBackup("restore", url, point, "--node-id=2", "--data-dir=" + target).error())
         .contains("missing");
-    assertThat(MoreFiles.listFiles(target)).containsExactly(target.resolve("lock"));
+    assertThat(MoreFiles.listFiles(target))
+        .containsExactlyInAnyOrder(target.resolve("lock"), lostAndFound);
     for (Path file : lastObjects) {
       Files.move(moved.resolve(file.getFileName()), file);
     }
@@ -486,7 +489,7 @@ class OnlineBackupIT {
   private void waitForPoints(Catalog catalog, Process archiver) throws Exception {
     Callable<Long> countPoints =
         () ->
-            catalog.listChains().stream()
+            catalog.listChains((number, damage) -> Assertions.fail(damage)).stream()
                 .mapToLong(chain -> chain.last().totals().pointCount())
                 .sum();
     long pointCount = countPoints.call();

@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -334,7 +335,14 @@ class BackupArchiveTest extends BackupFixture {
     }
     scenario.runFor(Duration.ofSeconds(3));
 
-    assertThat(catalog.listChains().get(0).first().id().chain()).isGreaterThan(2);
+    assertThat(
+            catalog
+                .listChains((number, damage) -> Assertions.fail(damage))
+                .get(0)
+                .first()
+                .id()
+                .chain())
+        .isGreaterThan(2);
     assertThatThrownBy(
             () -> RestoredBackup.restoreNode(scenario, store, expired, cluster.nodes.get(0)))
         .hasMessageContaining("have expired");

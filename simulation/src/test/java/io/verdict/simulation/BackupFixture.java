@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
 import io.verdict.client.Committed;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.ErrorCode;
@@ -79,6 +81,10 @@ abstract class BackupFixture {
 
   Scenario startCopy(Manifest point) {
     return RestoredBackup.startCopy(scenario.context, cluster.plan, store, point);
+  }
+
+  Manifest findNewestPoint() {
+    return assertDoesNotThrow(catalog::findNewestPoint);
   }
 
   static int getGroupId(Scenario source, String topic) {

@@ -2,8 +2,10 @@ package io.verdict.simulation;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.reflect.Reflection;
 import io.verdict.server.backup.archive.ObjectStore;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,32 @@ final class MemoryArchiveStore implements ObjectStore {
 
   /** Selects the writes that take effect and fail, by name. */
   Predicate<String> failsAfterWrite = name -> false;
+
+  /** Runs before a call of the store, which fails without an effect if it throws. */
+  interface Interceptor {
+    void interceptCall(String methodName, String objectName) throws IOException;
+  }
+
+  /** Returns one process's view of {@code store}. */
+  static ObjectStore interceptCalls(ObjectStore store, Interceptor interceptor) {
+    return Reflection.newProxy(
+        ObjectStore.class,
+        (proxy, method, arguments) -> {
+          if (arguments != null) {
+            interceptor.interceptCall(method.getName(), (String) arguments[0]);
+          }
+          try {
+            return method.invoke(store, arguments);
+          } catch (InvocationTargetException failure) {
+            throw failure.getCause();
+          }
+        });
+  }
+
+  @Override
+  public String getUrl() {
+    return "memory";
+  }
 
   @Override
   public void putIfAbsent(String name, byte[] contents) throws IOException {

@@ -66,8 +66,16 @@ final class RestoredBackup {
   /** The power fails directly after the restore. */
   static void restoreNode(
       Scenario scenario, ObjectStore store, Manifest point, SimulatedNode node) {
+    restoreNode(scenario, store, point, node, new SimulatedDisk(scenario.context.simulator));
+  }
+
+  static void restoreNode(
+      Scenario scenario,
+      ObjectStore store,
+      Manifest point,
+      SimulatedNode node,
+      SimulatedDisk disk) {
     RunContext context = scenario.context;
-    SimulatedDisk disk = new SimulatedDisk(context.simulator);
     SimulatedKeyValueStores stores = new SimulatedKeyValueStores(context.random, context.simulator);
     runProcess(
         scenario,

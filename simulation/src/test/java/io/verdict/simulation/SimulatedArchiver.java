@@ -57,7 +57,8 @@ final class SimulatedArchiver implements Archiver.Listener {
                   process.getLoops().get(0),
                   RestoredBackup.createArchive(process, store),
                   standbyName,
-                  Duration.ofSeconds(20));
+                  Duration.ofSeconds(20),
+                  this::onFailure);
           return isPlanned ? failover.promoteAsPlanned(archiver) : failover.promoteWithoutPrimary();
         });
   }

@@ -3,7 +3,6 @@ package io.verdict.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Throwables;
-import com.google.common.reflect.Reflection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.backup.archive.Manifest;
 import io.verdict.server.backup.archive.ObjectStore;
@@ -17,7 +16,6 @@ import io.verdict.testkit.simulator.SimulatedDisk;
 import io.verdict.testkit.simulator.SimulatedKeyValueStores;
 import io.verdict.testkit.simulator.SimulatedProcess;
 import java.io.IOException;
-import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
@@ -63,16 +61,11 @@ final class SimulatedStandby {
     this.context = context;
     this.primary = primary;
     this.store =
-        Reflection.newProxy(
-            ObjectStore.class,
-            (proxy, method, arguments) -> {
-              if (!readsData && method.getName().equals("getRange")) {
+        MemoryArchiveStore.interceptCalls(
+            store,
+            (methodName, objectName) -> {
+              if (!readsData && methodName.equals("getRange")) {
                 throw new IOException("The request was lost");
-              }
-              try {
-                return method.invoke(store, arguments);
-              } catch (InvocationTargetException failure) {
-                throw failure.getCause();
               }
             });
     operatorStore = store;

@@ -260,12 +260,12 @@ class StandbyTest extends BackupFixture {
   }
 
   @Test
-  void plannedPromotionOutlastsAShortOutageOfTheStoreAfterTheFence() {
+  void plannedPromotionOutlastsAnOutageOfTheStoreAfterTheFence() {
     long[] outageEndNanos = {0};
     store.failsBeforeWrite =
         name -> {
           if (name.equals("promotion") && outageEndNanos[0] == 0) {
-            outageEndNanos[0] = scenario.context.getNowNanos() + Duration.ofSeconds(10).toNanos();
+            outageEndNanos[0] = scenario.context.getNowNanos() + Duration.ofSeconds(45).toNanos();
           }
           return scenario.context.getNowNanos() < outageEndNanos[0];
         };
@@ -279,7 +279,10 @@ class StandbyTest extends BackupFixture {
       withExceptions = AssertionError.class)
   void primaryCommitsIfTheStoreFailsAfterTheFence() {
     store.failsBeforeWrite = name -> cluster.getMetadata().isFenced();
-    assertThatThrownBy(() -> standby.promoteStandby(/* isPlanned= */ true));
+    var unused =
+        new SimulatedArchiver(scenario.context, cluster, store, "operator")
+            .startPromotion("standby", /* isPlanned= */ true);
+    scenario.runFor(Duration.ofMinutes(1));
 
     assertThat(clients.commitKey(producer, "later", null)).isInstanceOf(Committed.class);
   }
@@ -318,18 +321,6 @@ class StandbyTest extends BackupFixture {
                 .getLoss()
                 .needsAcknowledgement())
         .isTrue();
-  }
-
-  @Test
-  void repeatedPromotionCompletesAnInterruptedOne() {
-    commitKey(TOPIC, "last");
-    store.failsBeforeWrite = name -> name.equals("promotion");
-    assertThatThrownBy(() -> standby.promoteStandby(/* isPlanned= */ true))
-        .hasMessageContainingAll("The primary is fenced", "Repeat this command", "was lost");
-    store.failsBeforeWrite = name -> false;
-
-    assertThat(standby.promoteStandby(/* isPlanned= */ true).isLossless()).isTrue();
-    assertThat(readRecords(standby.startCluster(), TOPIC).values()).containsExactly("kept", "last");
   }
 
   /** Each node loses power at random disk operations while it completes its directory. */

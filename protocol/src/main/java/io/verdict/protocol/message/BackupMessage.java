@@ -2,6 +2,7 @@ package io.verdict.protocol.message;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.log.LogEntry;
 import java.util.List;
 import java.util.Map;
@@ -188,9 +189,17 @@ public sealed interface BackupMessage extends Message {
    *
    * @param maxAgeMillis the age at which that point is overdue, or 0 if the archiver has no
    *     schedule
+   * @param backupId 0 from release 0.4, which sets neither of the next fields
+   * @param ageMillis by the archiver's monotonic clock
    */
   @Tag(16)
-  record ReportPoint(long requestId, long wallClockMillis, long maxAgeMillis)
+  record ReportPoint(
+      long requestId,
+      long wallClockMillis,
+      long maxAgeMillis,
+      @TaggedField(0) long backupId,
+      @TaggedField(1) String url,
+      @TaggedField(2) long ageMillis)
       implements BackupMessage {}
 
   /**
@@ -204,7 +213,7 @@ public sealed interface BackupMessage extends Message {
   @Tag(18)
   record ClusterFenced(long requestId) implements Response {}
 
-  /** Makes a controller forget the reported restore point, so that it is never overdue. */
+  /** Makes a controller forget the reported restore points, so that none is overdue. */
   @Tag(19)
   record ForgetPoint(long requestId) implements BackupMessage {}
 

@@ -7,7 +7,10 @@ import io.verdict.protocol.message.BrokerMessage.OpenTransaction;
 import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.metadata.PartitionSummary;
 import io.verdict.protocol.security.CertificateStatus;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Messages of the health check. None influences a node's behavior. */
@@ -28,7 +31,8 @@ public sealed interface HealthMessage extends Message {
    * @param calls the sum of the reports that producers have sent it since it started
    * @param certificate null if the requester may not describe the cluster, without TLS, and before
    *     wire version 4
-   * @param backupAge null unless an archiver has reported to this run of a controller
+   * @param backupAge the one of {@code backupAges} that release 0.4 shows, or null
+   * @param backupAges one for each backup whose archiver has reported to this controller
    */
   @Tag(2)
   record NodeHealth(
@@ -41,7 +45,8 @@ public sealed interface HealthMessage extends Message {
       CallReport calls,
       @TaggedField(0) @Nullable CertificateStatus certificate,
       @TaggedField(1) @Nullable BackupAge backupAge,
-      @TaggedField(2) boolean isFenced)
+      @TaggedField(2) boolean isFenced,
+      @TaggedField(3) List<BackupAge> backupAges)
       implements HealthMessage {}
 
   /**
@@ -115,10 +120,28 @@ public sealed interface HealthMessage extends Message {
   record LedGroup(int groupId, boolean fullyReplicated) {}
 
   /**
-   * The age of the newest restore point, which is overdue after {@code maxAgeMillis} unless that is
-   * 0.
+   * The age of a backup's newest restore point, which is overdue after {@code maxAgeMillis} unless
+   * that is 0.
+   *
+   * @param backupId 0 for the reports of release 0.4
+   * @param url empty for those, and if the requester may not describe the cluster
    */
-  record BackupAge(long ageMillis, long maxAgeMillis) {
+  record BackupAge(
+      long ageMillis,
+      long maxAgeMillis,
+      @TaggedField(0) long backupId,
+      @TaggedField(1) String url) {
+    /**
+     * Returns the oldest backup with a schedule, or else the newest. An overdue one precedes all.
+     */
+    public static Optional<BackupAge> selectSummary(Collection<BackupAge> ages) {
+      return ages.stream()
+          .max(
+              Comparator.comparing(BackupAge::isOverdue)
+                  .thenComparingLong(
+                      age -> age.maxAgeMillis() > 0 ? age.ageMillis() : -1 - age.ageMillis()));
+    }
+
     public boolean isOverdue() {
       return maxAgeMillis > 0 && ageMillis > maxAgeMillis;
     }

@@ -4,6 +4,7 @@ import io.verdict.client.ClusterLoss;
 import io.verdict.client.ClusterStatus;
 import io.verdict.client.OpenTransaction;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.HealthMessage;
 import io.verdict.protocol.message.HealthMessage.BackupAge;
 import io.verdict.protocol.message.HealthMessage.GroupStates;
 import io.verdict.protocol.message.HealthMessage.LedGroup;
@@ -11,8 +12,11 @@ import io.verdict.protocol.message.HealthMessage.NodeHealth;
 import io.verdict.protocol.message.NodeMessage.NodeStatus;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,15 +72,28 @@ public record ClusterSurvey(
             - listOlderNodes().mapToInt(this::countServedPartitions).sum());
   }
 
-  /**
-   * Returns the age of the newest restore point that an archiver has reported to a running
-   * controller.
-   */
+  /** Returns each backup's newest restore point that a running controller knows. */
+  public List<BackupAge> listBackupAges() {
+    Map<Long, BackupAge> agesById = new TreeMap<>();
+    List<HealthMessage.NodeHealth> reports =
+        nodes.stream().flatMap(node -> Stream.ofNullable(node.health)).toList();
+    List<BackupAge> ages =
+        reports.stream().flatMap(health -> health.backupAges().stream()).toList();
+    // A controller of release 0.4 merges all backups, so it counts only if no other has a report.
+    (ages.isEmpty()
+            ? reports.stream().flatMap(health -> Stream.ofNullable(health.backupAge()))
+            : ages.stream())
+        .forEach(
+            age ->
+                agesById.merge(
+                    age.backupId(),
+                    age,
+                    BinaryOperator.minBy(Comparator.comparingLong(BackupAge::ageMillis))));
+    return List.copyOf(agesById.values());
+  }
+
   public Optional<BackupAge> findBackupAge() {
-    return nodes.stream()
-        .flatMap(node -> Stream.ofNullable(node.health))
-        .flatMap(health -> Stream.ofNullable(health.backupAge()))
-        .min(Comparator.comparingLong(BackupAge::ageMillis));
+    return BackupAge.selectSummary(listBackupAges());
   }
 
   /** Includes the partitions that the client may not describe. */

@@ -43,7 +43,9 @@ public final class Diagnosis {
     checkPartitions();
     checkVersion();
     checkLoss();
-    survey.findBackupAge().filter(BackupAge::isOverdue).ifPresent(this::reportOverdueBackup);
+    survey.listBackupAges().stream()
+        .filter(BackupAge::isOverdue)
+        .forEach(this::reportOverdueBackup);
     survey.nodes().forEach(this::checkNode);
     cluster.impairments().forEach(this::reportImpairment);
     cluster.controllers().forEach(controller -> checkImpairment(controller.nodeId()));
@@ -190,8 +192,9 @@ public final class Diagnosis {
         new Problem(
             Kind.BACKUP_OVERDUE,
             null,
-            "The backup has had no new restore point for over %d s. Check the output of verdict backup run."
-                .formatted(age.maxAgeMillis() / 1_000)));
+            "The backup%s has had no new restore point for over %d s. Check the output of verdict backup run."
+                .formatted(
+                    age.url().isEmpty() ? "" : " " + age.url(), age.maxAgeMillis() / 1_000)));
   }
 
   private void checkVersion() {

@@ -238,7 +238,7 @@ final class MetricsReport {
         sample.survey().countOfflinePartitions());
     addGauge(
         "backup_age_seconds",
-        "Age of the newest restore point that an archiver has reported.",
+        "Age of the newest restore point. Of several running backups, the oldest counts.",
         sample
             .survey()
             .findBackupAge()

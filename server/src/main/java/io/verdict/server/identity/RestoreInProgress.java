@@ -1,6 +1,7 @@
 package io.verdict.server.identity;
 
 import io.verdict.protocol.codec.Codec;
+import io.verdict.protocol.codec.TaggedField;
 import io.verdict.runtime.Disk;
 import java.io.IOException;
 
@@ -9,8 +10,9 @@ import java.io.IOException;
  * only the same command continues it.
  *
  * @param source names the backup's cluster, and the restore point or the standby
+ * @param backupId that of the backup, or a checksum of the restore point. Release 0.4 wrote none
  */
-public record RestoreInProgress(int nodeId, String source) {
+public record RestoreInProgress(int nodeId, String source, @TaggedField(0) long backupId) {
   public static final RecordFile<RestoreInProgress> FILE =
       new RecordFile<>("restoring", Codec.of(RestoreInProgress.class));
 

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.LatencyHistogram;
 import io.verdict.protocol.message.BrokerMessage.OpenTransaction;
+import io.verdict.protocol.message.HealthMessage.BackupAge;
 import io.verdict.protocol.message.HealthMessage.CallReport;
 import io.verdict.protocol.message.HealthMessage.GetGroupStates;
 import io.verdict.protocol.message.HealthMessage.GetNodeHealth;
@@ -167,6 +168,7 @@ record HealthRequests(
             .toList();
     List<LatencyHistogram> latencies =
         loops.getMetrics().stream().map(LoopMetrics::callLatency).toList();
+    List<BackupAge> backupAges = backups.listAges(/* includesUrls= */ error == ErrorCode.NONE);
     connection.send(
         new NodeHealth(
             request.requestId(),
@@ -181,7 +183,8 @@ record HealthRequests(
                 loops.getMetrics().stream().mapToLong(loop -> loop.unknownCalls().sum()).sum(),
                 loops.getMetrics().stream().mapToLong(loop -> loop.refusedCalls().sum()).sum()),
             error == ErrorCode.NONE ? certificateSource.get() : null,
-            backups.getAge(),
-            loops.context().cluster().getMetadata().isFenced()));
+            BackupAge.selectSummary(backupAges).orElse(null),
+            loops.context().cluster().getMetadata().isFenced(),
+            backupAges));
   }
 }

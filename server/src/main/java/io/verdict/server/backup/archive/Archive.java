@@ -1,6 +1,8 @@
 package io.verdict.server.backup.archive;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.verdict.protocol.codec.Codec;
@@ -15,9 +17,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,13 +39,39 @@ public record Archive(ObjectStore store) {
       new RecordFile<>("data", Codec.of(Contents.class));
   private static final RecordFile<Promotion> PROMOTION_FORMAT =
       new RecordFile<>("promotion", Codec.of(Promotion.class));
-  private static final String CHAINS = "chains";
+  private static final RecordFile<Identity> IDENTITY_FORMAT =
+      new RecordFile<>("id", Codec.of(Identity.class));
+  static final String CHAINS = "chains";
+  private static final String DAMAGED = "damaged";
+  private static final String CLOSED = "closed";
   private static final String EXPIRED = "expired";
   private static final String MANIFEST_SUFFIX = ".manifest";
   private static final int MANIFESTS_PER_DIRECTORY = 1_000;
 
   /** A section of a data object. Its id reveals an object that was stored in another's place. */
   record Contents(long objectId, List<Piece> pieces) {}
+
+  /** Distinguishes backups, whatever their URLs are on each machine. The id is not 0. */
+  record Identity(long id) {}
+
+  /** Returns the id of this backup. If it has none yet, {@code randomBits} determine it. */
+  public long readOrCreateId(long randomBits) throws IOException {
+    String path = IDENTITY_FORMAT.path();
+    byte[] contents = store.getObject(path);
+    if (contents == null) {
+      store.putIfAbsent(path, IDENTITY_FORMAT.encodeRecord(new Identity(randomBits | 1)));
+      contents = readWrittenObject(path);
+    }
+    return decodeObject(path, ByteBuffer.wrap(contents), IDENTITY_FORMAT).id();
+  }
+
+  private byte[] readWrittenObject(String path) throws IOException {
+    byte[] contents = store.getObject(path);
+    if (contents == null) {
+      throw new IOException("The store has lost %s after its write".formatted(path));
+    }
+    return contents;
+  }
 
   /** Returns the chains that have not expired, in ascending order. */
   public List<Integer> listChains() throws IOException {
@@ -96,7 +126,66 @@ public record Archive(ObjectStore store) {
     byte[] contents = MANIFEST_FORMAT.encodeRecord(manifest);
     String path = getManifestPath(manifest.id());
     store.putIfAbsent(path, contents);
-    return Arrays.equals(contents, store.getObject(path));
+    return Arrays.equals(contents, readWrittenObject(path));
+  }
+
+  /** Returns false if the store has lost {@code manifest}, or has another one with its id. */
+  public boolean hasManifest(Manifest manifest) throws IOException {
+    Manifest stored = findManifest(manifest.id());
+    return stored != null && computeChecksum(stored) == computeChecksum(manifest);
+  }
+
+  public static long computeChecksum(Manifest manifest) {
+    return Hashing.murmur3_128().hashBytes(MANIFEST_FORMAT.encodeRecord(manifest)).asLong();
+  }
+
+  /** Returns whether the store has the last byte of an object of the manifest {@code id}. */
+  public boolean hasObject(PointId id, DataObject object) throws IOException {
+    byte[] lastByte =
+        store.getRange(getDataPath(id, object.id()), Math.toIntExact(object.getSizeBytes() - 1), 1);
+    return lastByte != null && lastByte.length == 1;
+  }
+
+  /**
+   * Returns whether the store has the manifests up to {@code last} in three directories: the first,
+   * whose objects a lifecycle rule deletes first, the last, and one that {@code randomBits} select.
+   */
+  public boolean hasSampledManifests(PointId last, long randomBits) throws IOException {
+    long lastDirectory = last.number() / MANIFESTS_PER_DIRECTORY;
+    for (long directoryNumber :
+        ImmutableSet.of(0L, Math.floorMod(randomBits, lastDirectory + 1), lastDirectory)) {
+      long firstNumber = directoryNumber * MANIFESTS_PER_DIRECTORY;
+      String directory = getDirectory(last.withNumber(firstNumber));
+      Set<String> paths =
+          store.listDirectory(directory).stream()
+              .map(name -> directory + "/" + name)
+              .collect(Collectors.toSet());
+      if (!LongStream.rangeClosed(
+              Math.max(1, firstNumber),
+              Math.min(last.number(), firstNumber + MANIFESTS_PER_DIRECTORY - 1))
+          .allMatch(number -> paths.contains(getManifestPath(last.withNumber(number))))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Makes every archiver continue in a later chain. */
+  public void markDamaged(int chain) throws IOException {
+    store.putIfAbsent(DAMAGED + "/" + formatNumber(chain), new byte[0]);
+  }
+
+  public List<Integer> listDamagedChains() throws IOException {
+    return listNumbers(DAMAGED);
+  }
+
+  /** Makes every archiver stop before its next manifest, for a promotion. */
+  void markClosed() throws IOException {
+    store.putIfAbsent(CLOSED, new byte[0]);
+  }
+
+  public boolean isMarkedClosed() throws IOException {
+    return store.getObject(CLOSED) != null;
   }
 
   /**
@@ -152,8 +241,9 @@ public record Archive(ObjectStore store) {
 
   /** Returns the first promotion that was written. */
   Promotion writePromotion(Promotion promotion) throws IOException {
-    store.putIfAbsent(PROMOTION_FORMAT.path(), PROMOTION_FORMAT.encodeRecord(promotion));
-    return findPromotion().orElseThrow();
+    String path = PROMOTION_FORMAT.path();
+    store.putIfAbsent(path, PROMOTION_FORMAT.encodeRecord(promotion));
+    return decodeObject(path, ByteBuffer.wrap(readWrittenObject(path)), PROMOTION_FORMAT);
   }
 
   public void expireChain(int chain) throws IOException {

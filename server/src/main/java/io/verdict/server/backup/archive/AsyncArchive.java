@@ -33,6 +33,10 @@ public final class AsyncArchive {
     }
   }
 
+  public String getUrl() {
+    return archive.store().getUrl();
+  }
+
   public <T> CompletableFuture<T> submitCall(Call<T> call) {
     CompletableFuture<T> result = new CompletableFuture<>();
     waitingCalls.add(

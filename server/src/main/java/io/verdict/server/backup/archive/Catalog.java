@@ -1,54 +1,118 @@
 package io.verdict.server.backup.archive;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the restore points of a backup, by binary searches of its manifests. Every method blocks.
  */
 public record Catalog(Archive archive) {
+  /** A clock's correction can make two points fit one time. Within this, the later one is used. */
+  private static final Duration TIME_TOLERANCE = Duration.ofMinutes(1);
+
   /** The first and the last restore point of a chain. */
   public record ChainPoints(Manifest first, Manifest last) {}
 
-  /** Returns the chains that have a restore point, oldest first. */
-  public List<ChainPoints> listChains() throws IOException {
+  /** Returns the chains that have a restore point, oldest first, and reports each damaged one. */
+  public List<ChainPoints> listChains(BiConsumer<Integer, ArchiveException> onDamage)
+      throws IOException {
     List<ChainPoints> chains = new ArrayList<>();
     for (int chain : archive.listChains()) {
-      findPoints(chain).ifPresent(chains::add);
+      try {
+        Manifest last = findLastPoint(chain);
+        if (last != null) {
+          chains.add(new ChainPoints(findNthPoint(last, 1), last));
+        }
+      } catch (ArchiveException damage) {
+        onDamage.accept(chain, damage);
+      }
     }
     return chains;
   }
 
+  /** Returns the last restore point of the last chain that has one. It reads no earlier chain. */
+  public Manifest findNewestPoint() throws IOException {
+    for (int chain : Lists.reverse(archive.listChains())) {
+      Manifest last = findLastPoint(chain);
+      if (last != null) {
+        return last;
+      }
+    }
+    throw new ArchiveException("The backup has no restore point");
+  }
+
   /**
-   * Returns the last restore point at or before {@code time}. It reads no chain before that
-   * point's.
+   * Returns the last restore point at or before {@code time}. After a wrong clock, the times are in
+   * order only within each sequence of points between two corrections. So it searches the sequences
+   * from the newest back, and prefers an earlier one only if its point is clearly closer.
    */
   public Manifest findPoint(Instant time) throws IOException {
-    Instant earliestTime = null;
-    for (int chain : Lists.reverse(archive.listChains())) {
-      ChainPoints points = findPoints(chain).orElse(null);
-      if (points != null && !getTime(points.first()).isAfter(time)) {
-        Manifest last = points.last();
-        return getTime(last).isAfter(time)
-            ? findNthPoint(
-                last,
-                findFirstManifest(last, manifest -> getTime(manifest).isAfter(time))
-                        .totals()
-                        .pointCount()
-                    - 1)
-            : last;
+    boolean isAfterNewest = !getTime(findNewestPoint()).isAfter(time);
+    Manifest best = null;
+    Instant earliestTime = Instant.MAX;
+    try {
+      for (int chain : Lists.reverse(archive.listChains())) {
+        for (Manifest last = findLastPoint(chain);
+            last != null;
+            last = findPreviousSequence(last)) {
+          Manifest point = findPointInSequence(last, time);
+          if (point == null) {
+            earliestTime = Comparators.min(earliestTime, getTime(findSequenceStart(last)));
+          } else if (best == null
+              || (getTime(point).isAfter(getTime(best).plus(TIME_TOLERANCE))
+                  // The points of a fast clock do not hide the newest one from any later time.
+                  && !(isAfterNewest && point.id().equals(last.id())))) {
+            best = point;
+          }
+          if (best != null && !getTime(best).plus(TIME_TOLERANCE).isBefore(time)) {
+            return best;
+          }
+        }
       }
-      earliestTime = points == null ? earliestTime : getTime(points.first());
+    } catch (ArchiveException damage) {
+      if (best == null) {
+        throw damage;
+      }
     }
-    throw new ArchiveException(
-        earliestTime == null
-            ? "The backup has no restore point"
-            : "The first restore point is from %s, after %s".formatted(earliestTime, time));
+    if (best == null) {
+      throw new ArchiveException(
+          "The first restore point is from %s, after %s".formatted(earliestTime, time));
+    }
+    return best;
+  }
+
+  private @Nullable Manifest findPointInSequence(Manifest last, Instant time) throws IOException {
+    if (!getTime(last).isAfter(time)) {
+      return last;
+    }
+
+    long unorderedCount = last.totals().unorderedCount();
+    Manifest later =
+        findFirstManifest(
+            last,
+            manifest ->
+                manifest.totals().pointCount() > unorderedCount && getTime(manifest).isAfter(time));
+    long pointCount = later.totals().pointCount() - 1;
+    return pointCount == unorderedCount ? null : findNthPoint(later, pointCount);
+  }
+
+  private Manifest findSequenceStart(Manifest last) throws IOException {
+    return findNthPoint(last, last.totals().unorderedCount() + 1);
+  }
+
+  /** Returns the last point of the sequence before that of {@code point}. */
+  private @Nullable Manifest findPreviousSequence(Manifest point) throws IOException {
+    long unorderedCount = point.totals().unorderedCount();
+    return unorderedCount == 0 ? null : findNthPoint(point, unorderedCount);
   }
 
   public Manifest readPoint(PointId id) throws IOException {
@@ -81,12 +145,12 @@ public record Catalog(Archive archive) {
     return Instant.ofEpochMilli(manifest.totals().pointMillis());
   }
 
-  private Optional<ChainPoints> findPoints(int chain) throws IOException {
+  /** Returns null if {@code chain} has no restore point. It reads only the chain's end. */
+  @Nullable Manifest findLastPoint(int chain) throws IOException {
     Manifest last = archive.findLastManifest(chain);
     return last == null || last.totals().pointCount() == 0
-        ? Optional.empty()
-        : Optional.of(
-            new ChainPoints(findNthPoint(last, 1), findNthPoint(last, last.totals().pointCount())));
+        ? null
+        : findNthPoint(last, last.totals().pointCount());
   }
 
   private Manifest findNthPoint(Manifest last, long pointCount) throws IOException {

@@ -9,23 +9,44 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileOwnerAttributeView;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps each object in a file below {@code root}. The file system must support hard links. */
+/**
+ * Keeps each object in a file below {@code root}. The file system must support hard links. All
+ * objects belong to the owner of the chains, also those that root writes, since nobody else can
+ * read them.
+ */
 public record DirectoryStore(Path root) implements ObjectStore {
+  @Override
+  public String getUrl() {
+    return root.toAbsolutePath().normalize().toString();
+  }
+
   @Override
   public void putIfAbsent(String name, byte[] contents) throws IOException {
     Path path = root.resolve(name).toAbsolutePath();
     Path directory = requireNonNull(path.getParent());
     createDirectory(directory);
+    Path subdirectory = root;
+    for (Path element : root.toAbsolutePath().relativize(directory)) {
+      subdirectory = subdirectory.resolve(element);
+      if (!subdirectory.equals(root)) {
+        assignOwner(subdirectory);
+      }
+    }
     // Only its owner can read a temporary file, and the objects hold records and credentials.
     Path temporaryPath = Files.createTempFile(directory, null, null);
     try {
-      syncPath(Files.write(temporaryPath, contents));
+      Files.write(temporaryPath, contents, LinkOption.NOFOLLOW_LINKS);
+      assignOwner(temporaryPath);
+      syncPath(temporaryPath);
       Files.createLink(path, temporaryPath);
     } catch (FileAlreadyExistsException exists) {
       // The caller reads the object to learn who has created it.
@@ -72,6 +93,18 @@ public record DirectoryStore(Path root) implements ObjectStore {
   public void deleteDirectory(String directory) throws IOException {
     if (Files.exists(root.resolve(directory))) {
       MoreFiles.deleteRecursively(root.resolve(directory), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  /** It fails for a user who is neither root nor the owner of the chains. */
+  private void assignOwner(Path path) throws IOException {
+    Path chains = root.resolve(Archive.CHAINS);
+    if (Files.exists(chains)) {
+      UserPrincipal owner = Files.getOwner(chains);
+      if (!Files.getOwner(path).equals(owner)) {
+        Files.getFileAttributeView(path, FileOwnerAttributeView.class, LinkOption.NOFOLLOW_LINKS)
+            .setOwner(owner);
+      }
     }
   }
 

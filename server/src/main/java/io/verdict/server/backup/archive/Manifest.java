@@ -1,5 +1,6 @@
 package io.verdict.server.backup.archive;
 
+import io.verdict.protocol.codec.TaggedField;
 import java.util.List;
 
 /**
@@ -8,6 +9,7 @@ import java.util.List;
  * @param totals those of this manifest and all earlier ones
  * @param groups those of the cut, by ascending id
  * @param objects the new objects. One group's pieces are in their order
+ * @param digests of the last entries of the shards and the metadata. Release 0.4 wrote none
  */
 public record Manifest(
     PointId id,
@@ -16,7 +18,8 @@ public record Manifest(
     Totals totals,
     List<Integer> controllerIds,
     List<GroupCopy> groups,
-    List<DataObject> objects) {
+    List<DataObject> objects,
+    @TaggedField(0) List<LogDigest> digests) {
   /** The ordinal is stored. */
   public enum Kind {
     /** The chain lacks a part of this round's cut. */
@@ -43,10 +46,25 @@ public record Manifest(
   /**
    * Summarizes the manifests of a chain.
    *
-   * @param pointMillis the time of the last restore point, which never decreases, or 0
+   * @param pointMillis the time of the last restore point, or 0
+   * @param unorderedCount the restore points before the last decrease of their times, which
+   *     corrections of a clock cause. The times of the later ones are in ascending order
    */
-  public record Totals(long pointCount, long pointMillis, long sizeBytes) {
-    public static final Totals NONE = new Totals(0, 0, 0);
+  public record Totals(
+      long pointCount, long pointMillis, long sizeBytes, @TaggedField(0) long unorderedCount) {
+    public static final Totals NONE = new Totals(0, 0, 0, 0);
+
+    public Totals addBytes(long addedBytes) {
+      return new Totals(pointCount, pointMillis, sizeBytes + addedBytes, unorderedCount);
+    }
+
+    public Totals addPoint(long wallClockMillis) {
+      return new Totals(
+          pointCount + 1,
+          wallClockMillis,
+          sizeBytes,
+          wallClockMillis < pointMillis ? pointCount : unorderedCount);
+    }
   }
 
   /**

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * it.
  */
 public interface ObjectStore {
+  /** Returns the location that messages name. */
+  String getUrl();
+
   /**
    * Durably and atomically creates an object, unless one has that name. After a failure it may
    * exist.

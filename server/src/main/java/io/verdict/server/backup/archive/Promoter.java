@@ -3,9 +3,7 @@ package io.verdict.server.backup.archive;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -19,54 +17,87 @@ import java.util.Map;
  * latest cut is such a point.
  */
 public record Promoter(Archive archive) {
+  /** Only an archiver of release 0.4 takes more than one number after the archive is closed. */
+  private static final int MAX_CLOSE_ATTEMPT_COUNT = 10;
+
   /** Returns the stored promotion, which is another standby's if that was first. */
   public Promotion promoteStandby(String standbyName) throws IOException {
-    Catalog catalog = new Catalog(archive);
-    closeChains(catalog.findPoint(Instant.MAX).origin());
-
-    List<Manifest> lastPoints =
-        Lists.reverse(catalog.listChains()).stream().map(Catalog.ChainPoints::last).toList();
-    List<Manifest> appliedPoints = new ArrayList<>();
-    for (Manifest point : lastPoints) {
-      catalog.findPreviousPoint(point).ifPresent(appliedPoints::add);
-    }
-    Manifest point =
-        lastPoints.stream()
-            .filter(
-                candidate ->
-                    appliedPoints.stream().allMatch(applied -> reachesPoint(candidate, applied)))
-            .max(Comparator.comparing(Manifest::isFinal))
-            .orElseThrow(
-                () ->
-                    new ArchiveException(
-                        "No restore point follows those that a standby has applied. Use `verdict backup restore`"));
+    Manifest newest = new Catalog(archive).findNewestPoint();
+    archive.markClosed();
+    closeChains(newest);
+    Manifest point = selectPoint();
     return archive.writePromotion(new Promotion(standbyName, point.id(), point.isFinal()));
   }
 
-  /** Returns whether a promotion has begun. */
-  public boolean isClosed() throws IOException {
-    List<Integer> chains = archive.listChains();
-    Manifest last = chains.isEmpty() ? null : archive.findLastManifest(Collections.max(chains));
-    return last != null && last.isClosed();
+  /** Returns the point at which a standby would start if the archive were closed now. */
+  public Manifest selectPoint() throws IOException {
+    Catalog catalog = new Catalog(archive);
+    List<Manifest> lastPoints = new ArrayList<>();
+    List<Manifest> appliedPoints = new ArrayList<>();
+    for (int chain : Lists.reverse(archive.listChains())) {
+      boolean isSuperseded = !lastPoints.isEmpty();
+      try {
+        Manifest point = catalog.findLastPoint(chain);
+        if (point != null) {
+          catalog.findPreviousPoint(point).ifPresent(appliedPoints::add);
+          lastPoints.add(point);
+        }
+      } catch (ArchiveException damage) {
+        if (!isSuperseded) {
+          throw damage;
+        }
+      }
+    }
+    return lastPoints.stream()
+        .filter(
+            candidate ->
+                appliedPoints.stream().allMatch(applied -> reachesPoint(candidate, applied)))
+        .max(Comparator.comparing(Manifest::isFinal))
+        .orElseThrow(
+            () ->
+                new ArchiveException(
+                    "No restore point follows those that a standby has applied. Use `verdict backup restore`"));
   }
 
-  /** An archiver starts a chain only after its predecessor has a restore point. */
-  private void closeChains(Origin origin) throws IOException {
-    for (int chain = Collections.min(archive.listChains());
-        closeChain(chain, origin).totals().pointCount() > 0;
+  /** Returns whether a promotion has begun. One of release 0.4 has only closed some chains. */
+  public boolean isClosed() throws IOException {
+    Manifest last = archive.findLastManifest(new Catalog(archive).findNewestPoint().id().chain());
+    return archive.isMarkedClosed() || (last != null && last.isClosed());
+  }
+
+  /** An archiver starts a chain only after its predecessor has a restore point, or is damaged. */
+  private void closeChains(Manifest newest) throws IOException {
+    List<Integer> damagedChains = archive.listDamagedChains();
+    for (int chain : archive.listChains()) {
+      try {
+        if (chain < newest.id().chain()) {
+          closeChain(chain, newest.origin());
+        }
+      } catch (ArchiveException damage) {
+        // No archiver can extend a chain whose last manifest is damaged.
+      }
+    }
+    for (int chain = newest.id().chain();
+        closeChain(chain, newest.origin()).totals().pointCount() > 0
+            || damagedChains.contains(chain);
         chain++) {}
   }
 
-  /** Takes the number of the chain's next manifest, which stops every archiver. */
+  /** Takes the number of the chain's next manifest, so that no archiver can add one. */
   private Manifest closeChain(int chain, Origin origin) throws IOException {
     Manifest last = archive.findLastManifest(chain);
-    while (last == null || !last.isClosed()) {
+    for (int attemptCount = 0; last == null || !last.isClosed(); attemptCount++) {
+      if (attemptCount == MAX_CLOSE_ATTEMPT_COUNT) {
+        throw new IOException(
+            "An archiver of release 0.4 keeps extending chain %d. Stop it".formatted(chain));
+      }
       archive.writeManifest(
           new Manifest(
               new PointId(chain, last == null ? 1 : last.id().number() + 1),
               origin,
               Manifest.Kind.CLOSED,
               last == null ? Manifest.Totals.NONE : last.totals(),
+              List.of(),
               List.of(),
               List.of(),
               List.of()));

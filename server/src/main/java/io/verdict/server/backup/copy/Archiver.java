@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Comparators;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.BackupMessage.ClusterFenced;
+import io.verdict.protocol.message.BackupMessage.ReportPoint;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.backup.archive.ArchiveException;
 import io.verdict.server.backup.archive.AsyncArchive;
@@ -46,15 +47,26 @@ public final class Archiver {
   private CompletableFuture<?> deletion = Steps.completeNow();
   private long nextSurveyNanos = Long.MIN_VALUE;
   private long progressNanos;
+  private long backupId;
+
+  /** The time of the last restore point of this run, and the start of the round that made it. */
   private long pointMillis;
+
+  private long pointNanos;
 
   /** Zero unless it runs continuously. */
   private Duration maxPointAge = Duration.ZERO;
 
   private @Nullable Manifest lastPoint;
 
-  /** The result of one round. {@code missingEntryCount} omits the key stores. */
-  public record Progress(Manifest manifest, long missingEntryCount) {}
+  /**
+   * The result of one round.
+   *
+   * @param missingEntryCount it omits the key stores
+   * @param stallCause null unless a failed read has kept the round from approaching a restore point
+   */
+  public record Progress(
+      Manifest manifest, long missingEntryCount, @Nullable BackupException stallCause) {}
 
   /** Is called on the event loop. */
   public interface Listener {
@@ -78,7 +90,7 @@ public final class Archiver {
     this.listener = listener;
   }
 
-  /** Adds one restore point. It fails once it has stored nothing for {@code stallTimeout}. */
+  /** Adds one restore point. It fails once it has made no progress for {@code stallTimeout}. */
   public CompletableFuture<Manifest> createPoint(Duration stallTimeout) {
     lastPoint = null;
     return retryUntil(() -> lastPoint != null, stallTimeout, () -> runRound(null))
@@ -140,29 +152,43 @@ public final class Archiver {
       return nextChainCopy;
     }
 
-    return (loop.getMonotonicNanos() >= nextSurveyNanos
-            ? surveyChains(retention)
-            : Steps.completeNow())
+    long startNanos = loop.getMonotonicNanos();
+    return (startNanos >= nextSurveyNanos ? surveyChains(retention) : Steps.completeNow())
         .thenCompose(unused -> requireNonNull(currentWriter).runRound())
         .thenAccept(
             progress -> {
+              listener.onProgress(progress);
+              if (progress.stallCause() != null) {
+                throw progress.stallCause();
+              }
               progressNanos = loop.getMonotonicNanos();
               lastPoint = progress.manifest().isRestorable() ? progress.manifest() : null;
-              pointMillis = Math.max(pointMillis, progress.manifest().totals().pointMillis());
-              listener.onProgress(progress);
+              if (lastPoint != null) {
+                pointMillis = lastPoint.totals().pointMillis();
+                pointNanos = startNanos;
+              }
             })
         // Also after a failure, since a new controller knows no restore point.
-        .whenComplete(
-            (unused, failure) -> {
-              if (pointMillis > 0) {
-                source.reportPoint(pointMillis, maxPointAge);
-              }
-            });
+        .whenComplete((unused, failure) -> reportPoint());
+  }
+
+  private void reportPoint() {
+    if (pointMillis != 0) {
+      source.reportPoint(
+          new ReportPoint(
+              -1,
+              pointMillis,
+              maxPointAge.toMillis(),
+              backupId,
+              archive.getUrl(),
+              Duration.ofNanos(loop.getMonotonicNanos() - pointNanos).toMillis()));
+    }
   }
 
   private CompletableFuture<Void> surveyChains(@Nullable Duration retention) {
+    long randomBits = loop.getRandom().nextLong();
     return archive
-        .submitCall(blocking -> ChainSurvey.surveyChains(blocking, retention))
+        .submitCall(blocking -> ChainSurvey.surveyChains(blocking, retention, randomBits))
         .thenAccept(
             survey -> {
               Duration interval =
@@ -171,9 +197,7 @@ public final class Archiver {
                       : Comparators.min(
                           MAX_SURVEY_INTERVAL, retention.dividedBy(SURVEYS_PER_RETENTION));
               nextSurveyNanos = loop.getMonotonicNanos() + interval.toNanos();
-              if (survey.origin() != null) {
-                checkOrigin(survey.origin());
-              }
+              backupId = survey.backupId();
               if (currentWriter == null || currentWriter.chain != survey.currentChain()) {
                 currentWriter = createWriter(survey.currentChain());
               }
@@ -249,6 +273,10 @@ public final class Archiver {
 
   private CompletableFuture<Void> delayRetry(Throwable failure) {
     Throwable cause = Steps.getCause(failure);
+    if (cause instanceof ChainWriter.DamagedChainException) {
+      nextWriter = null;
+      nextSurveyNanos = Long.MIN_VALUE;
+    }
     if (cause instanceof BackupException refusal && refusal.isRetriable()) {
       listener.onFailure(String.valueOf(refusal.getMessage()));
       return Steps.completeAfter(loop, source.getTiming().getRetryDelayNanos());

@@ -18,15 +18,18 @@ import java.util.concurrent.CompletableFuture;
  * the logs at any limit, and one that has caught up never waits.
  */
 final class BacklogLimiter {
-  /** After a longer time between two cuts, the new entries are a backlog too. */
-  private static final long MAX_CUT_INTERVAL_NANOS = SECONDS.toNanos(15);
+  /**
+   * After a longer time between two rounds, the new entries are a backlog too. The duration of a
+   * round does not count, since it grows with the number of nodes.
+   */
+  private static final long MAX_IDLE_NANOS = SECONDS.toNanos(15);
 
   private final EventLoop loop;
   private final double bytesPerSecond;
   private final Map<Integer, Long> nextReadNanosByNodeId = new HashMap<>();
   private final Map<Integer, Long> exemptCountsByGroupId = new HashMap<>();
   private Map<Integer, Long> upperIndexesByGroupId = Map.of();
-  private long cutNanos;
+  private long activeNanos;
 
   BacklogLimiter(EventLoop loop, double bytesPerSecond) {
     this.loop = loop;
@@ -36,7 +39,7 @@ final class BacklogLimiter {
   void startRound(Cut cut) {
     long nowNanos = loop.getMonotonicNanos();
     boolean hasRecentCut =
-        !upperIndexesByGroupId.isEmpty() && nowNanos - cutNanos <= MAX_CUT_INTERVAL_NANOS;
+        !upperIndexesByGroupId.isEmpty() && nowNanos - activeNanos <= MAX_IDLE_NANOS;
     Map<Integer, Long> upperIndexes = new HashMap<>();
     exemptCountsByGroupId.clear();
     for (GroupCut group : cut.groups()) {
@@ -48,7 +51,11 @@ final class BacklogLimiter {
       }
     }
     upperIndexesByGroupId = upperIndexes;
-    cutNanos = nowNanos;
+    activeNanos = nowNanos;
+  }
+
+  void endRound() {
+    activeNanos = loop.getMonotonicNanos();
   }
 
   void recordEntries(GroupCut group, List<LogEntry> entries) {

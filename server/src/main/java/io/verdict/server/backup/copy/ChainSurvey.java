@@ -1,47 +1,60 @@
 package io.verdict.server.backup.copy;
 
+import com.google.common.collect.Streams;
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.server.backup.archive.Archive;
 import io.verdict.server.backup.archive.Catalog;
 import io.verdict.server.backup.archive.Manifest;
-import io.verdict.server.backup.archive.Origin;
+import io.verdict.server.coordinator.state.LeaderLog;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The chains that an archiver extends. Once a chain's restore points span the retention, a new
- * chain starts beside it, and replaces it with its first restore point.
+ * chain starts beside it, and replaces it with its first restore point. A new chain replaces a
+ * damaged one at once.
  *
  * @param nextChain 0, or a chain whose full copy is in progress
- * @param origin null if the archive has no restore point
  */
-record ChainSurvey(int currentChain, int nextChain, @Nullable Origin origin) {
+record ChainSurvey(long backupId, int currentChain, int nextChain) {
   /**
-   * Also expires each chain whose successor spans {@code retention}. Only the times of restore
-   * points count, so nothing expires while the backup is stalled. It blocks.
+   * Also expires each chain whose successor spans {@code retention}. Only the log times of restore
+   * points count, so nothing expires while the backup is stalled, or through a wrong clock. It
+   * blocks.
    */
-  static ChainSurvey surveyChains(Archive archive, @Nullable Duration retention)
+  static ChainSurvey surveyChains(Archive archive, @Nullable Duration retention, long randomBits)
       throws IOException {
     List<Integer> chains = archive.listChains();
-    List<Catalog.ChainPoints> restorable = new Catalog(archive).listChains();
-    if (restorable.isEmpty()) {
-      return new ChainSurvey(chains.isEmpty() ? 1 : Collections.max(chains), 0, null);
+    Set<Integer> unreadableChains = new HashSet<>();
+    List<Catalog.ChainPoints> restorable =
+        new Catalog(archive).listChains((chain, damage) -> unreadableChains.add(chain));
+    int lastDamagedChain = archive.listDamagedChains().stream().reduce(0, Math::max);
+    // The current chain is one of the last two.
+    for (int chain : chains.subList(Math.max(0, chains.size() - 2), chains.size())) {
+      if (chain > lastDamagedChain
+          && (unreadableChains.contains(chain) || hasGap(archive, chain, randomBits))) {
+        archive.markDamaged(chain);
+        lastDamagedChain = chain;
+      }
     }
 
-    Manifest lastPoint = restorable.get(restorable.size() - 1).last();
+    Manifest lastPoint = restorable.isEmpty() ? null : restorable.get(restorable.size() - 1).last();
+    long backupId = archive.readOrCreateId(randomBits);
+    if (lastPoint == null || lastPoint.id().chain() <= lastDamagedChain) {
+      return new ChainSurvey(backupId, chains.stream().reduce(lastDamagedChain + 1, Math::max), 0);
+    }
+
     int currentChain = lastPoint.id().chain();
     int oldestNeededChain =
         retention == null
             ? 0
             : restorable.stream()
                 .filter(
-                    points ->
-                        Duration.between(
-                                    Catalog.getTime(points.first()), Catalog.getTime(lastPoint))
-                                .compareTo(retention)
-                            >= 0)
+                    points -> getMinSpanMillis(points.first(), lastPoint) >= retention.toMillis())
                 .mapToInt(points -> points.first().id().chain())
                 .max()
                 .orElse(0);
@@ -51,6 +64,23 @@ record ChainSurvey(int currentChain, int nextChain, @Nullable Origin origin) {
       }
     }
     return new ChainSurvey(
-        currentChain, oldestNeededChain == currentChain ? currentChain + 1 : 0, lastPoint.origin());
+        backupId, currentChain, oldestNeededChain == currentChain ? currentChain + 1 : 0);
+  }
+
+  private static boolean hasGap(Archive archive, int chain, long randomBits) throws IOException {
+    Manifest last = archive.findLastManifest(chain);
+    return last != null && !archive.hasSampledManifests(last.id(), randomBits);
+  }
+
+  /** No log time runs faster than real time, but that of a cut is the time of the last entry. */
+  private static long getMinSpanMillis(Manifest first, Manifest last) {
+    return Streams.zip(
+                first.groups().stream().filter(copy -> GroupIds.isShard(copy.groupId())),
+                last.groups().stream().filter(copy -> GroupIds.isShard(copy.groupId())),
+                (earlier, later) -> later.logTimeMillis() - earlier.logTimeMillis())
+            .mapToLong(Long::longValue)
+            .min()
+            .orElseThrow()
+        - LeaderLog.LOG_TIME_INTERVAL_MILLIS;
   }
 }

@@ -3,7 +3,9 @@ package io.verdict.server.backup.copy;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.primitives.Bytes;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
@@ -22,6 +24,7 @@ import io.verdict.protocol.message.BackupMessage.ReadLogs;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.backup.archive.AsyncArchive;
 import io.verdict.server.backup.archive.GroupCopy;
+import io.verdict.server.backup.archive.LogDigest;
 import io.verdict.server.backup.archive.Manifest;
 import io.verdict.server.backup.archive.Manifest.DataObject;
 import io.verdict.server.backup.archive.Piece;
@@ -69,6 +72,9 @@ final class CopyRound {
   private final PointId id;
   private final Map<Integer, GroupCopy> copies = new TreeMap<>();
   private final List<DataObject> objects = new ArrayList<>();
+  private final Manifest.Totals previousTotals;
+  private final ListMultimap<Integer, LogDigest> digestsByGroupId =
+      MultimapBuilder.treeKeys().arrayListValues().build();
 
   /** The groups whose next entries retention has deleted. */
   private final Set<Integer> overtakenGroupIds = new HashSet<>();
@@ -79,7 +85,7 @@ final class CopyRound {
   private boolean hasDiverged;
   private @Nullable BackupException readFailure;
 
-  /** {@code previousCopies} must have been complete before {@code cut} was requested. */
+  /** {@code previous} must have been written before {@code cut} was requested. */
   CopyRound(
       EventLoop loop,
       SourceCluster source,
@@ -87,7 +93,7 @@ final class CopyRound {
       BacklogLimiter limiter,
       Cut cut,
       PointId id,
-      List<GroupCopy> previousCopies) {
+      @Nullable Manifest previous) {
     this.loop = loop;
     this.source = source;
     this.archive = archive;
@@ -95,7 +101,12 @@ final class CopyRound {
     this.cut = cut;
     this.id = id;
     limiter.startRound(cut);
-    previousById = Maps.uniqueIndex(previousCopies, GroupCopy::groupId);
+    previousTotals = previous == null ? Manifest.Totals.NONE : previous.totals();
+    previousById =
+        previous == null ? Map.of() : Maps.uniqueIndex(previous.groups(), GroupCopy::groupId);
+    if (previous != null) {
+      previous.digests().forEach(digest -> digestsByGroupId.put(digest.groupId(), digest));
+    }
     for (GroupCut group : cut.groups()) {
       GroupCopy copy =
           previousById.getOrDefault(group.groupId(), GroupCopy.createEmpty(group.groupId()));
@@ -114,6 +125,22 @@ final class CopyRound {
     return readFailure;
   }
 
+  /**
+   * Returns whether a group has advanced of which the previous manifest lacked a part. New entries
+   * of the other groups bring no restore point closer.
+   */
+  boolean hasReducedBacklog() {
+    return objects.stream()
+        .flatMap(object -> object.sections().stream())
+        .map(section -> previousById.get(section.groupId()))
+        .anyMatch(
+            previous ->
+                previous == null
+                    || !previous.hasHead()
+                    || previous.scan() != null
+                    || previous.endIndex() < previous.lowerIndex());
+  }
+
   /** Returns the number of entries of the cut that the chain lacks. */
   long countMissingEntries() {
     return cut.groups().stream()
@@ -129,31 +156,32 @@ final class CopyRound {
         cut.groups().stream()
             .collect(Collectors.groupingBy(GroupCut::nodeId, TreeMap::new, Collectors.toList()));
     return Steps.runForEach(
-        groupsByNodeId.entrySet(),
-        MAX_RUNNING_NODE_COUNT,
-        node -> copyNode(node.getKey(), node.getValue()));
+            groupsByNodeId.entrySet(),
+            MAX_RUNNING_NODE_COUNT,
+            node -> copyNode(node.getKey(), node.getValue()))
+        .thenRun(limiter::endRound);
   }
 
-  Manifest createManifest(Manifest.Totals previous) {
+  Manifest createManifest() {
     boolean isRestorable = !hasLaterState && cut.groups().stream().allMatch(this::isComplete);
-    long sizeBytes =
-        previous.sizeBytes() + objects.stream().mapToLong(DataObject::getSizeBytes).sum();
     Manifest.Totals totals =
-        isRestorable
-            ? new Manifest.Totals(
-                previous.pointCount() + 1,
-                Math.max(previous.pointMillis(), cut.wallClockMillis()),
-                sizeBytes)
-            : new Manifest.Totals(previous.pointCount(), previous.pointMillis(), sizeBytes);
+        previousTotals.addBytes(objects.stream().mapToLong(DataObject::getSizeBytes).sum());
     Manifest.Kind pointKind = cut.isFinal() ? Manifest.Kind.FINAL_POINT : Manifest.Kind.POINT;
     return new Manifest(
         id,
         source.getOrigin(cut),
         isRestorable ? pointKind : Manifest.Kind.INCOMPLETE,
-        totals,
+        isRestorable ? totals.addPoint(cut.wallClockMillis()) : totals,
         cut.controllerIds(),
         cut.groups().stream().map(group -> getCopy(group).withLogTime(group)).toList(),
-        List.copyOf(objects));
+        List.copyOf(objects),
+        List.copyOf(digestsByGroupId.values()));
+  }
+
+  static BackupException createReadFailure(GroupCut group) {
+    return new BackupException(
+        ErrorCode.TIMED_OUT,
+        "Node %d cannot read groupId=%d".formatted(group.nodeId(), group.groupId()));
   }
 
   private boolean isComplete(GroupCut group) {
@@ -279,6 +307,8 @@ final class CopyRound {
       case READ -> {
         List<LogEntry> entries = page.entries();
         limiter.recordEntries(group, entries);
+        HistoryCheck.addEntries(
+            digestsByGroupId.get(groupId), groupId, copy.endIndex(), copy.endTerm(), entries);
         writer.addPiece(
             new Piece.Entries(groupId, copy.headIndex(), copy.endIndex() + 1, entries),
             entries.stream().mapToLong(entry -> ENTRY_HEAP_BYTES + entry.payload().length).sum());
@@ -288,11 +318,7 @@ final class CopyRound {
       }
       case DELETED -> overtakenGroupIds.add(groupId);
       case DIVERGED -> hasDiverged = true;
-      case UNAVAILABLE ->
-          readFailure =
-              new BackupException(
-                  ErrorCode.TIMED_OUT,
-                  "Node %d cannot read groupId=%d".formatted(group.nodeId(), groupId));
+      case UNAVAILABLE -> readFailure = createReadFailure(group);
     }
     return page.status() != PageStatus.UNAVAILABLE;
   }

@@ -15,17 +15,25 @@ import io.verdict.server.backup.restore.MetadataReader;
 import io.verdict.server.backup.restore.RestoredCluster;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Promotes a standby, and fences the primary cluster. Repeating it after a failure continues it. It
  * is confined to its event loop.
  */
 public record Failover(
-    EventLoop loop, AsyncArchive archive, String standbyName, Duration stallTimeout) {
+    EventLoop loop,
+    AsyncArchive archive,
+    String standbyName,
+    Duration stallTimeout,
+    Consumer<String> onRetry) {
+  /** From the first irreversible step on, only the completion lets any cluster accept writes. */
+  private static final Duration NO_TIMEOUT = Duration.ofNanos(Long.MAX_VALUE);
+
   private static final long POLL_NANOS = MILLISECONDS.toNanos(200);
 
   /** Fences the primary first, so that the last restore point has all that it has answered. */
@@ -42,13 +50,13 @@ public record Failover(
                         point ->
                             checkStandby(point)
                                 .thenCompose(
-                                    unused -> archiver.fenceCluster(point.origin(), stallTimeout)))
+                                    unused -> archiver.fenceCluster(point.origin(), NO_TIMEOUT)))
                     .thenCompose(
                         unused ->
                             completeAfterFence(
                                 isClosed
                                     ? Steps.completeNow()
-                                    : archiver.createFinalPoint(stallTimeout))))
+                                    : archiver.createFinalPoint(NO_TIMEOUT))))
         .thenApply(this::checkName);
   }
 
@@ -73,11 +81,12 @@ public record Failover(
   }
 
   private CompletableFuture<Manifest> findLastPoint() {
-    return callArchive(blocking -> new Catalog(blocking).findPoint(Instant.MAX));
+    return callArchive(blocking -> new Catalog(blocking).findNewestPoint());
   }
 
   private CompletableFuture<Promotion> storePromotion() {
-    return callArchive(blocking -> new Promoter(blocking).promoteStandby(standbyName));
+    return callArchive(
+        blocking -> new Promoter(blocking).promoteStandby(standbyName), Long.MAX_VALUE);
   }
 
   private Promotion checkName(Promotion promotion) {
@@ -91,8 +100,8 @@ public record Failover(
 
   /** Refuses a standby unless its running and current nodes are a majority of every group. */
   private CompletableFuture<Void> checkStandby(Manifest point) {
-    return new MetadataReader(archive)
-        .readCluster(point, /* isLossless= */ false)
+    MetadataReader metadata = new MetadataReader(archive);
+    return retryStep(() -> metadata.readCluster(point, /* isLossless= */ false), getDeadlineNanos())
         .thenCompose(
             cluster ->
                 callArchive(blocking -> new StandbyRegistry(blocking, standbyName).listNodes())
@@ -151,15 +160,24 @@ public record Failover(
   }
 
   private <T> CompletableFuture<T> callArchive(AsyncArchive.Call<T> call, long deadlineNanos) {
-    return archive
-        .submitCall(call)
+    return retryStep(() -> archive.submitCall(call), deadlineNanos);
+  }
+
+  private <T> CompletableFuture<T> retryStep(
+      Supplier<CompletableFuture<T>> step, long deadlineNanos) {
+    return step.get()
         .exceptionallyCompose(
-            failure ->
-                Steps.getCause(failure) instanceof ArchiveException
-                        || loop.getMonotonicNanos() > deadlineNanos
-                    ? CompletableFuture.failedFuture(failure)
-                    : Steps.completeAfter(loop, POLL_NANOS)
-                        .thenCompose(unused -> callArchive(call, deadlineNanos)));
+            failure -> {
+              Throwable cause = Steps.getCause(failure);
+              if (!(cause instanceof IOException)
+                  || cause instanceof ArchiveException
+                  || loop.getMonotonicNanos() > deadlineNanos) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              onRetry.accept("The store has failed: " + cause);
+              return Steps.completeAfter(loop, POLL_NANOS)
+                  .thenCompose(unused -> retryStep(step, deadlineNanos));
+            });
   }
 
   private long getDeadlineNanos() {

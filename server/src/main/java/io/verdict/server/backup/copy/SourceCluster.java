@@ -10,7 +10,9 @@ import io.verdict.protocol.message.BackupMessage.ClusterFenced;
 import io.verdict.protocol.message.BackupMessage.Cut;
 import io.verdict.protocol.message.BackupMessage.FenceCluster;
 import io.verdict.protocol.message.BackupMessage.ForgetPoint;
+import io.verdict.protocol.message.BackupMessage.LogPages;
 import io.verdict.protocol.message.BackupMessage.PointForgotten;
+import io.verdict.protocol.message.BackupMessage.ReadLogs;
 import io.verdict.protocol.message.BackupMessage.ReportPoint;
 import io.verdict.protocol.message.BackupMessage.Response;
 import io.verdict.protocol.message.BackupMessage.TakeCut;
@@ -28,7 +30,6 @@ import io.verdict.server.backup.archive.Origin;
 import io.verdict.server.backup.call.BackupCalls;
 import io.verdict.server.backup.call.BackupException;
 import io.verdict.server.backup.call.Steps;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -78,30 +79,57 @@ public final class SourceCluster implements AutoCloseable {
         description.clusterId(), description.shardCount(), cut.generationId(), cut.historyId());
   }
 
-  CompletableFuture<Cut> takeCut() {
-    return callMetadataLeader(TakeCut::new, Cut.class);
+  /** A cut, and the connection to the controller that has taken it. */
+  record TakenCut(Cut cut, int nodeId, Connection connection) {}
+
+  CompletableFuture<TakenCut> takeCut() {
+    return findMetadataLeader()
+        .thenCompose(
+            leaderId ->
+                connectToNode(leaderId, GroupIds.METADATA)
+                    .thenCompose(
+                        connection ->
+                            sendRequest(connection, leaderId, TakeCut::new, Cut.class)
+                                .thenApply(
+                                    cut ->
+                                        new TakenCut(cut, leaderId, requireNonNull(connection)))));
+  }
+
+  /** Fails unless the cut's controller still runs, so that no rollback has followed the cut. */
+  CompletableFuture<LogPages> confirmCut(TakenCut taken) {
+    return sendRequest(
+        taken.connection(),
+        taken.nodeId(),
+        requestId -> new ReadLogs(requestId, List.of()),
+        LogPages.class);
   }
 
   CompletableFuture<ClusterFenced> fenceCluster(Origin origin) {
-    return callMetadataLeader(
-        requestId -> new FenceCluster(requestId, origin.clusterId(), origin.generationId()),
-        ClusterFenced.class);
+    return findMetadataLeader()
+        .thenCompose(
+            leaderId ->
+                sendRequest(
+                    leaderId,
+                    GroupIds.METADATA,
+                    requestId ->
+                        new FenceCluster(requestId, origin.clusterId(), origin.generationId()),
+                    ClusterFenced.class));
   }
 
-  private <T extends Response> CompletableFuture<T> callMetadataLeader(
-      LongFunction<BackupMessage> createRequest, Class<T> responseType) {
+  private CompletableFuture<Integer> findMetadataLeader() {
     return waitUntil(() -> cluster.getLeaderId(GroupIds.METADATA) != NodeIdentity.NO_NODE)
-        .thenCompose(
+        .thenApply(
             unused -> {
               int leaderId = cluster.getLeaderId(GroupIds.METADATA);
-              return leaderId == NodeIdentity.NO_NODE
-                  ? CompletableFuture.failedFuture(createUnreachableFailure())
-                  : sendRequest(leaderId, GroupIds.METADATA, createRequest, responseType);
+              if (leaderId == NodeIdentity.NO_NODE) {
+                throw createUnreachableFailure();
+              }
+              return leaderId;
             });
   }
 
   /** Tells the connected controllers. The next report repeats a lost one. */
-  void reportPoint(long wallClockMillis, Duration maxAge) {
+  void reportPoint(ReportPoint report) {
     ClusterDescription description = cluster.getDescription();
     for (var controller :
         description == null
@@ -109,7 +137,7 @@ public final class SourceCluster implements AutoCloseable {
             : description.controllers()) {
       Connection connection = cluster.getConnection(controller.nodeId(), GroupIds.METADATA);
       if (connection != null && connection.supportsVersion(Versions.V4)) {
-        connection.send(new ReportPoint(-1, wallClockMillis, maxAge.toMillis()));
+        connection.send(report);
       }
     }
   }
@@ -154,14 +182,16 @@ public final class SourceCluster implements AutoCloseable {
   <T extends Response> CompletableFuture<T> sendRequest(
       int nodeId, int groupId, LongFunction<BackupMessage> createRequest, Class<T> responseType) {
     return connectToNode(nodeId, groupId)
-        .thenCompose(
-            connection ->
-                calls.sendRequest(
-                    connection,
-                    nodeId,
-                    getTiming().getRequestTimeoutNanos(),
-                    createRequest,
-                    responseType));
+        .thenCompose(connection -> sendRequest(connection, nodeId, createRequest, responseType));
+  }
+
+  private <T extends Response> CompletableFuture<T> sendRequest(
+      @Nullable Connection connection,
+      int nodeId,
+      LongFunction<BackupMessage> createRequest,
+      Class<T> responseType) {
+    return calls.sendRequest(
+        connection, nodeId, getTiming().getRequestTimeoutNanos(), createRequest, responseType);
   }
 
   /** A client's pool returns only open connections. */

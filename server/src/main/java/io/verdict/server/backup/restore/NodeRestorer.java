@@ -9,6 +9,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.runtime.Disk;
 import io.verdict.runtime.KeyValueStore;
 import io.verdict.runtime.Worker;
+import io.verdict.server.backup.archive.Archive;
 import io.verdict.server.backup.archive.ArchiveException;
 import io.verdict.server.backup.archive.AsyncArchive;
 import io.verdict.server.backup.archive.ChainReader;
@@ -88,20 +89,41 @@ public final class NodeRestorer {
             cluster -> {
               cluster.checkMember(target.nodeId());
               return openDirectory(
-                      archive, target, point.origin(), "the restore point " + point.id())
+                      archive, target, point.origin(), createMarker(point, target.nodeId()))
                   .thenCompose(restorer -> restorer.completeDirectory(cluster))
                   .thenApply(unused -> cluster);
             });
   }
 
-  /** The directory must be empty, or hold an incomplete restore for the same {@code purpose}. */
+  /** Deletes what a restore of {@code point} has written, and nothing else. It blocks. */
+  public static void discardRestore(Disk disk, Manifest point, int nodeId) throws IOException {
+    if (createMarker(point, nodeId).equals(RestoreInProgress.FILE.readOptionalRecord(disk))) {
+      for (String name : disk.listDirectory("")) {
+        if (!isIgnored(name)) {
+          disk.delete(name);
+        }
+      }
+      disk.syncDirectory("");
+      RestoreInProgress.FILE.deleteRecord(disk);
+    }
+  }
+
+  private static RestoreInProgress createMarker(Manifest point, int nodeId) {
+    return createMarker(
+        nodeId, "the restore point " + point.id(), point.origin(), Archive.computeChecksum(point));
+  }
+
+  /** A rollback keeps the origin, so only {@code backupId} tells its two histories apart. */
+  static RestoreInProgress createMarker(int nodeId, String purpose, Origin origin, long backupId) {
+    return new RestoreInProgress(
+        nodeId,
+        "%s of cluster %s (history %x)".formatted(purpose, origin.clusterId(), origin.historyId()),
+        backupId);
+  }
+
+  /** The directory must be empty, or hold an incomplete restore with the same {@code marker}. */
   static CompletableFuture<NodeRestorer> openDirectory(
-      AsyncArchive archive, Target target, Origin origin, String purpose) {
-    var marker =
-        new RestoreInProgress(
-            target.nodeId(),
-            "%s of cluster %s (history %x)"
-                .formatted(purpose, origin.clusterId(), origin.historyId()));
+      AsyncArchive archive, Target target, Origin origin, RestoreInProgress marker) {
     return archive
         .submitCall(
             unused -> {
@@ -113,6 +135,16 @@ public final class NodeRestorer {
                   createConfig(target.config()));
             })
         .thenApply(storage -> new NodeRestorer(archive, target, origin.shardCount(), storage));
+  }
+
+  /** Returns whether this directory has an entry that {@code point} lacks, or would rewrite. */
+  boolean isBeyond(Manifest point) {
+    return point.groups().stream()
+        .anyMatch(
+            copy -> {
+              GroupImporter importer = importers.get(copy.groupId());
+              return importer != null && importer.getAppliedIndex() > copy.lowerIndex();
+            });
   }
 
   /** Imports all entries of {@code cluster}, whose chain must have a later restore point. */
@@ -146,11 +178,7 @@ public final class NodeRestorer {
 
   private static void markDirectory(Disk disk, RestoreInProgress marker) throws IOException {
     RestoreInProgress stored = RestoreInProgress.FILE.readOptionalRecord(disk);
-    if (stored == null
-        && disk.listDirectory("").stream()
-            .allMatch(
-                name ->
-                    name.equals("lost+found") || name.startsWith(RestoreInProgress.FILE.path()))) {
+    if (stored == null && disk.listDirectory("").stream().allMatch(NodeRestorer::isIgnored)) {
       RestoreInProgress.FILE.writeRecord(disk, marker);
     } else if (!marker.equals(stored)) {
       throw new ArchiveException(
@@ -158,9 +186,19 @@ public final class NodeRestorer {
               .formatted(
                   stored == null
                       ? ""
-                      : ": it has a part of node %d of %s"
-                          .formatted(stored.nodeId(), stored.source())));
+                      : ": it has a part of node %d of %s%s"
+                          .formatted(
+                              stored.nodeId(),
+                              stored.source(),
+                              stored.source().equals(marker.source())
+                                      && stored.backupId() != marker.backupId()
+                                  ? " from another backup"
+                                  : "")));
     }
+  }
+
+  private static boolean isIgnored(String fileName) {
+    return fileName.equals("lost+found") || fileName.startsWith(RestoreInProgress.FILE.path());
   }
 
   private static StorageConfig createConfig(StorageConfig config) {

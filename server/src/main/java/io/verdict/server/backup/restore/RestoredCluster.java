@@ -90,7 +90,7 @@ public record RestoredCluster(Manifest point, ClusterMetadata metadata, boolean 
             getDirectoryId(nodeId),
             point.totals().pointMillis(),
             lastTerms,
-            Versions.V4,
+            Math.max(Versions.V4, metadata.getClusterVersion()),
             isLossless));
     // The original cluster may still run at the registered addresses.
     BackupRuns.FILE.writeRecord(

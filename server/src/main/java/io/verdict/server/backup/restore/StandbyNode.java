@@ -11,12 +11,12 @@ import io.verdict.server.backup.archive.AsyncArchive;
 import io.verdict.server.backup.archive.Catalog;
 import io.verdict.server.backup.archive.Manifest;
 import io.verdict.server.backup.archive.Origin;
+import io.verdict.server.backup.archive.Promoter;
 import io.verdict.server.backup.archive.Promotion;
 import io.verdict.server.backup.archive.StandbyRegistry;
 import io.verdict.server.backup.call.Steps;
 import io.verdict.server.identity.RestoreInProgress;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -61,11 +61,13 @@ public final class StandbyNode {
 
   /** Completes once this standby is promoted, and a node can start on the directory. */
   public CompletableFuture<RestoredCluster> followArchive() {
+    long randomBits = target.loop().getRandom().nextLong();
     return archive
-        .submitCall(this::registerNode)
+        .submitCall(blocking -> registerNode(blocking, randomBits))
         .thenCompose(
-            origin ->
-                NodeRestorer.openDirectory(archive, target, origin, "the standby " + standbyName))
+            registration ->
+                NodeRestorer.openDirectory(
+                    archive, target, registration.origin(), registration.marker()))
         .thenCompose(
             opened -> {
               restorer = opened;
@@ -80,18 +82,28 @@ public final class StandbyNode {
    * A directory that is filled after the promotion could replace one that has served since. Its
    * cluster would then have lost that work without declaring it.
    */
-  private Origin registerNode(Archive blocking) throws IOException {
+  private Registration registerNode(Archive blocking, long randomBits) throws IOException {
     StandbyRegistry registry = new StandbyRegistry(blocking, standbyName);
-    Origin origin = new Catalog(blocking).findPoint(Instant.MAX).origin();
-    if (!target.disk().exists(RestoreInProgress.FILE.path())) {
-      if (blocking.findPromotion().isPresent()) {
-        throw new ArchiveException(
-            "A standby of this backup is already promoted. Start this node with `verdict server`, or use `verdict backup restore` for a new cluster");
-      }
+    Origin origin = new Catalog(blocking).findNewestPoint().origin();
+    String purpose = "the standby " + standbyName;
+    RestoreInProgress marker =
+        NodeRestorer.createMarker(
+            target.nodeId(), purpose, origin, blocking.readOrCreateId(randomBits));
+    RestoreInProgress stored = RestoreInProgress.FILE.readOptionalRecord(target.disk());
+    if (stored == null && blocking.findPromotion().isPresent()) {
+      throw new ArchiveException(
+          "A standby of this backup is already promoted. Start this node with `verdict server`, or use `verdict backup restore` for a new cluster");
+    } else if (stored == null || stored.equals(marker)) {
       registry.registerNode(target.nodeId());
+    } else if (stored.equals(NodeRestorer.createMarker(target.nodeId(), purpose, origin, 0))
+        && registry.listNodes().contains(target.nodeId())) {
+      // Release 0.4 stored no id, but registered the node in the backup that it began to follow.
+      RestoreInProgress.FILE.writeRecord(target.disk(), marker);
     }
-    return origin;
+    return new Registration(origin, marker);
   }
+
+  private record Registration(Origin origin, RestoreInProgress marker) {}
 
   private CompletableFuture<Void> pollArchive() {
     return archive
@@ -100,7 +112,18 @@ public final class StandbyNode {
             promotion ->
                 promotion.isPresent()
                     ? completePromotion(promotion.get())
-                    : followAndAnswerProbe());
+                    : followAndAnswerProbe().exceptionallyCompose(this::awaitIntactChain));
+  }
+
+  /** A standby that has been current waits for the archiver, which replaces a damaged chain. */
+  private CompletableFuture<Void> awaitIntactChain(Throwable failure) {
+    if (newestPoint == null || !(Steps.getCause(failure) instanceof ArchiveException damage)) {
+      return CompletableFuture.failedFuture(failure);
+    }
+
+    listener.onFailure(String.valueOf(damage.getMessage()));
+    nextListingNanos = Long.MIN_VALUE;
+    return Steps.completeAfter(target.loop(), POLL_NANOS);
   }
 
   private CompletableFuture<Void> followAndAnswerProbe() {
@@ -116,13 +139,25 @@ public final class StandbyNode {
                         .thenCompose(unused -> answerProbe(probeNumber)));
   }
 
+  /**
+   * A node can be ahead of a store that has lost its last objects, until the archiver refills it.
+   */
   private CompletableFuture<Void> answerProbe(int probeNumber) {
     return archive
-        .submitCall(
-            blocking -> {
-              new StandbyRegistry(blocking, standbyName).answerProbe(probeNumber, target.nodeId());
-              return probeNumber;
-            })
+        .submitCall(blocking -> new Promoter(blocking).selectPoint())
+        .thenApply(requireNonNull(restorer)::isBeyond)
+        .thenCompose(
+            isBeyond ->
+                archive.submitCall(
+                    blocking -> {
+                      if (isBeyond) {
+                        throw new IOException(
+                            "It has lost restore points that this node has applied");
+                      }
+                      new StandbyRegistry(blocking, standbyName)
+                          .answerProbe(probeNumber, target.nodeId());
+                      return probeNumber;
+                    }))
         .thenAccept(number -> answeredProbeNumber = number);
   }
 
@@ -137,7 +172,7 @@ public final class StandbyNode {
         .submitCall(
             blocking ->
                 known == null
-                    ? new Catalog(blocking).findPoint(Instant.MAX)
+                    ? new Catalog(blocking).findNewestPoint()
                     : new Catalog(blocking).findLastPoint(known))
         .thenCompose(
             point ->

@@ -38,7 +38,7 @@ public final class LeaderLog {
   private static final int MAX_RECORDS_PER_ENTRY = 2_048;
 
   /** An idle leader logs its time this often, so that keys and producers still expire. */
-  private static final long LOG_TIME_INTERVAL_MILLIS = 2_000;
+  public static final long LOG_TIME_INTERVAL_MILLIS = 2_000;
 
   /** A lost interval is reported to start at most about this much too early. */
   private static final long WALL_CLOCK_INTERVAL_MILLIS = 10_000;

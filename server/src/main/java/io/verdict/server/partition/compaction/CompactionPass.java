@@ -128,7 +128,8 @@ final class CompactionPass {
   }
 
   private void filterBatch(CompactedBatch batch) {
-    if (config.isExpired(planMillis - batch.appendMillis())) {
+    CompactedLog log = partition.getState().compactedLog;
+    if (config.isExpired(log.getAgeMillis(batch.appendMillis(), planMillis))) {
       expiredOffset = batch.endOffset();
       survivors.clear();
       survivorBytes = 0;

@@ -298,7 +298,7 @@ public final class PartitionCleaner {
     List<Chunk> chunks = List.copyOf(log.getChunks());
     for (int index = chunks.size() - 1; index >= 0; index--) {
       Chunk chunk = chunks.get(index);
-      if (config.isExpired(timeMillis - chunk.appendMillis())
+      if (config.isExpired(log.getAgeMillis(chunk.appendMillis(), timeMillis))
           || config.reachesRetentionSize(retainedBytes)) {
         return chunk.endOffset();
       }

@@ -26,6 +26,7 @@ public final class CompactedLog {
   private long appendedBytes;
   private long entryTimeMillis;
   private long entryAppliedNanos;
+  private @Nullable Long retentionStartMillis;
 
   /**
    * Describes the log entry at {@code index}, which serves the offsets from the previous chunk's
@@ -50,9 +51,16 @@ public final class CompactedLog {
     }
   }
 
-  /** The form in a snapshot. */
-  public record Stored(long startOffset, long appendedBytes, long timeMillis, List<Chunk> chunks) {
-    public static final Stored EMPTY = new Stored(0, 0, 0, List.of());
+  /**
+   * The form in a snapshot. {@code retentionStartMillis} is the log time of the last offset gap.
+   */
+  public record Stored(
+      long startOffset,
+      long appendedBytes,
+      long timeMillis,
+      List<Chunk> chunks,
+      @TaggedField(0) @Nullable Long retentionStartMillis) {
+    public static final Stored EMPTY = new Stored(0, 0, 0, List.of(), null);
   }
 
   public CompactedLog(Stored stored, long nowNanos) {
@@ -62,10 +70,29 @@ public final class CompactedLog {
     appendedBytes = stored.appendedBytes();
     entryTimeMillis = stored.timeMillis();
     entryAppliedNanos = nowNanos;
+    retentionStartMillis = stored.retentionStartMillis();
   }
 
   public Stored toStoredForm() {
-    return new Stored(startOffset, appendedBytes, entryTimeMillis, List.copyOf(getChunks()));
+    return new Stored(
+        startOffset,
+        appendedBytes,
+        entryTimeMillis,
+        List.copyOf(getChunks()),
+        retentionStartMillis);
+  }
+
+  /** Starts the retention time of the chunks again, as a restore does for the segments. */
+  void restartRetention() {
+    retentionStartMillis = hasChunks() ? entryTimeMillis : null;
+  }
+
+  /** Returns the age that counts for the retention of records from {@code appendMillis}. */
+  public long getAgeMillis(long appendMillis, long timeMillis) {
+    return timeMillis
+        - (retentionStartMillis == null
+            ? appendMillis
+            : Math.max(appendMillis, retentionStartMillis));
   }
 
   public void applyDeletion(ControlEntry.DeleteRecords deletion, long nowNanos) {

@@ -342,6 +342,7 @@ public final class PartitionState {
       }
     } else if (entry instanceof ControlEntry.SkipOffsets skip && skip.endOffset() > nextOffset) {
       gaps.addGap(nextOffset, skip.endOffset());
+      compactedLog.restartRetention();
       nextOffset = skip.endOffset();
     } else if (entry instanceof ControlEntry.DropProducers drop) {
       drop.producers().forEach(this::dropProducer);

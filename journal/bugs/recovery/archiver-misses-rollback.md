@@ -1,0 +1,11 @@
+# The archiver continued its chain across a rollback
+
+- **Found by:** an independent tester of the backups.
+- **Showed:** every node returned to a copy, and a restarted archiver joined both histories. `verify` passed, and the restore failed.
+- **Cause:** the archiver compared only indexes and terms, which the second history used again.
+- **Fix:** a manifest has checksums of the last 32 to 64 entries of each shard and the metadata. The archiver compares them whenever its cut comes over a new connection, and a new chain also compares those of its predecessor.
+  After its reads, a round confirms that the cut's connection is still open, so no round spans a rollback. Nodes of 0.4.0 need no change for this.
+- **Rejected:** a checksum of only the last entry, since two idle shards can log the same log time at one index. Refusing a cluster whose compared entries are deleted would end the backup after every long outage of the archiver.
+- **Not covered:** a rollback after which retention deletes all those entries before the archiver returns, and one directly after a manifest of 0.4.0. Only the terms are compared then.
+- **Cost:** one round trip and about 400 bytes for each point. A failover of the metadata leader repeats the running round.
+- **Test:** `BackupContinuityTest.refusesAClusterOnlyIfItWasRolledBack` and `refusesARolledBackClusterInANewChain`.
