@@ -15,7 +15,7 @@ A record counts against the limit until its completion is stored, so that limit 
 | Two keys that contain the claim's handle | Chosen. It needs no server change, and the ACLs of the key's prefix cover it. A successor walks the chain with two requests per attempt |
 
 **Completions beyond the prefix** are intervals in the offsets' metadata. About 970 fit. Further ones stay in flight, so the bound holds; the earliest
-record always starts first, so that cannot deadlock.
+record always starts first, so that cannot deadlock. Release 0.5.0 [replaces this](../bugs/at-most-once/at-most-once-completions-exceed-metadata.md).
 
 **The claim's creation time** is now at most the time of the fetch. A restore between two attempts then follows that time, which replaced a refresh of the topic's epochs before each retry.
 

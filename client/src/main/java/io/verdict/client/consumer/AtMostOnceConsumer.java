@@ -208,7 +208,8 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
 
   /**
    * Waits up to 30 s for the calls in flight, stores their completions, and leaves the group. Later
-   * ones go to a successor's reconciliation.
+   * ones go to a successor's reconciliation. An interrupt does not end the wait, and the thread
+   * keeps its interrupt status.
    */
   @Override
   public void close() {
@@ -218,7 +219,7 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
     try {
       releasePartitions(consumer.assignment());
     } finally {
-      closeResources(resources);
+      runUninterruptibly(() -> closeResources(resources));
       resources.clear();
     }
   }
@@ -359,23 +360,48 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
 
   private void finishWrite(boolean awaitsCommit) {
     completedRanges.finishWrite(awaitsCommit);
-    finishedCount += deliveries.removeStored(completedRanges::isStored);
+    finishedCount += deliveries.removeStored();
   }
 
   /** Leaves no claim of {@code partitions} without a stored completion or a release. */
   private void releasePartitions(Collection<TopicPartition> partitions) {
+    long deadlineNanos = monotonicClock.getAsLong() + DRAIN_TIMEOUT.toNanos();
     try {
-      if (!deliveries.drainPartitions(Set.copyOf(partitions), DRAIN_TIMEOUT)) {
-        LOGGER.warn("Calls for {} have not ended within {}", partitions, DRAIN_TIMEOUT);
-      }
-      storeCompletions();
-    } catch (InterruptedException interrupt) {
-      Thread.currentThread().interrupt();
+      runUninterruptibly(
+          () -> {
+            if (!deliveries.drainPartitions(Set.copyOf(partitions), deadlineNanos)) {
+              LOGGER.warn("Calls for {} have not ended within {}", partitions, DRAIN_TIMEOUT);
+            }
+            storeCompletions();
+          });
     } catch (KafkaException failure) {
       LOGGER.warn("Cannot store the completed records of {}", partitions, failure);
     } finally {
       deliveries.removePartitions(Set.copyOf(partitions));
       completedRanges.removePartitions(partitions);
+    }
+  }
+
+  /**
+   * Repeats {@code action} after each interrupt, and then restores the interrupt status. An
+   * interrupt is the usual way to stop the polling loop, so it must not abandon claimed records.
+   */
+  private static void runUninterruptibly(Runnable action) {
+    boolean wasInterrupted = false;
+    try {
+      while (true) {
+        wasInterrupted |= Thread.interrupted();
+        try {
+          action.run();
+          return;
+        } catch (InterruptException interrupt) {
+          wasInterrupted = true;
+        }
+      }
+    } finally {
+      if (wasInterrupted) {
+        Thread.currentThread().interrupt();
+      }
     }
   }
 
@@ -405,6 +431,9 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
       pollError = error;
       throw error;
     } catch (RecordDeserializationException failure) {
+      if (!completedRanges.isAssigned(failure.topicPartition())) {
+        return ConsumerRecords.empty();
+      }
       if (deserializationRetries.shouldRetry(failure)) {
         throw failure;
       }

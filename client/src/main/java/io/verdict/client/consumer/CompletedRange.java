@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 record CompletedRange(
     long startOffset, long endOffset, OffsetIntervals laterOffsets, @Nullable Identity identity) {
-  /** With the other fields, this fits the 4,096 characters of an offset's metadata. */
-  private static final int MAX_LATER_OFFSETS_LENGTH = 3_900;
-
   static final long NO_CUTOVER = -1;
 
   private static final String UUID_PATTERN = "\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
@@ -92,6 +89,14 @@ record CompletedRange(
             identity));
   }
 
+  /**
+   * Decodes the copy in the consuming group's own offset. Another client may have written that
+   * offset, so a bare number is not release 0.2's range.
+   */
+  static Optional<CompletedRange> decodeCopy(UUID clusterId, @Nullable OffsetAndMetadata stored) {
+    return decodeRange(clusterId, stored).filter(range -> range.identity() != null);
+  }
+
   boolean matchesTopic(UUID topicId) {
     return identity == null || identity.topicId().equals(topicId);
   }
@@ -114,7 +119,7 @@ record CompletedRange(
                 + (hasCutover() ? " " + identity.cutoverOffset() : "")
                 + (laterOffsets.intervals().isEmpty()
                     ? ""
-                    : " +" + laterOffsets.encodeIntervals(MAX_LATER_OFFSETS_LENGTH)));
+                    : " +" + laterOffsets.encodeIntervals()));
   }
 
   long getCutoverOffset() {

@@ -58,6 +58,12 @@ final class CompletedRanges<K, V> {
   private final Function<String, Optional<UUID>> findTopicId;
   private final CutoverCheck cutoverCheck;
 
+  /**
+   * As the rebalance listener has reported them. A poll that loses a partition can still return its
+   * prefetched records, which follow those that the loss has dropped.
+   */
+  private final Set<TopicPartition> assignedPartitions = new HashSet<>();
+
   /** As they were before the latest fetch. */
   private final Map<TopicPartition, UUID> topicIds = new HashMap<>();
 
@@ -71,9 +77,6 @@ final class CompletedRanges<K, V> {
 
   /** The partitions with completions that are not stored. */
   private final Set<TopicPartition> changedPartitions = new HashSet<>();
-
-  /** For each range that was too fragmented to store, the offset at which its copy ends. */
-  private final Map<TopicPartition, Long> firstOmittedOffsets = new HashMap<>();
 
   private @Nullable Write pendingWrite;
 
@@ -94,10 +97,12 @@ final class CompletedRanges<K, V> {
 
   /**
    * Prepares the ranges for {@code polled}, and returns the records to handle. It rewinds the other
-   * partitions. After an exception, nothing has changed.
+   * assigned partitions. After an exception, nothing has changed.
    */
   List<ConsumerRecord<K, V>> admitRecords(ConsumerRecords<K, V> polled) {
-    Map<TopicPartition, UUID> currentIds = findTopicIds(polled.partitions());
+    List<TopicPartition> partitions =
+        polled.partitions().stream().filter(this::isAssigned).toList();
+    Map<TopicPartition, UUID> currentIds = findTopicIds(partitions);
     Set<TopicPartition> unloaded = new HashSet<>(currentIds.keySet());
     unloaded.removeIf(progress::containsKey);
     Map<TopicPartition, OffsetAndMetadata> groupOffsets =
@@ -106,7 +111,7 @@ final class CompletedRanges<K, V> {
         unloaded.isEmpty() ? Map.of() : store.readOffsets(unloaded);
     Map<String, UUID> newTopicIds = new HashMap<>();
     for (TopicPartition partition : unloaded) {
-      if (CompletedRange.decodeRange(clusterId, groupOffsets.get(partition)).isEmpty()
+      if (CompletedRange.decodeCopy(clusterId, groupOffsets.get(partition)).isEmpty()
           && CompletedRange.decodeRange(clusterId, storedOffsets.get(partition)).isEmpty()) {
         newTopicIds.put(partition.topic(), requireNonNull(currentIds.get(partition)));
       }
@@ -114,7 +119,7 @@ final class CompletedRanges<K, V> {
     newTopicIds.forEach(cutoverCheck::checkTopic);
 
     List<ConsumerRecord<K, V>> admitted = new ArrayList<>();
-    for (TopicPartition partition : polled.partitions()) {
+    for (TopicPartition partition : partitions) {
       List<ConsumerRecord<K, V>> records = polled.records(partition);
       long firstOffset = records.get(0).offset();
       UUID topicId = currentIds.get(partition);
@@ -130,18 +135,16 @@ final class CompletedRanges<K, V> {
       if (unloaded.contains(partition)) {
         OffsetAndMetadata groupOffset = groupOffsets.get(partition);
         lastStoredOffsets.compute(partition, (key, unused) -> storedOffsets.get(key));
-        Stream.of(storedOffsets, groupOffsets)
-            .flatMap(
-                offsets -> CompletedRange.decodeRange(clusterId, offsets.get(partition)).stream())
+        Optional<CompletedRange> copy = CompletedRange.decodeCopy(clusterId, groupOffset);
+        Stream.of(CompletedRange.decodeRange(clusterId, storedOffsets.get(partition)), copy)
+            .flatMap(Optional::stream)
             .filter(range -> range.matchesTopic(topicId))
             .max(
                 Comparator.comparingLong(CompletedRange::endOffset)
                     .thenComparingLong(range -> range.laterOffsets().countOffsets()))
             .ifPresent(range -> ranges.put(partition, range));
         // A commit that Kafka's consumer retries can reach a new topic of the same name.
-        if (CompletedRange.decodeRange(clusterId, groupOffset)
-            .filter(range -> !range.matchesTopic(topicId))
-            .isPresent()) {
+        if (copy.filter(range -> !range.matchesTopic(topicId)).isPresent()) {
           rewindPartition(partition);
           continue;
         }
@@ -197,7 +200,6 @@ final class CompletedRanges<K, V> {
     Map<TopicPartition, OffsetAndMetadata> encodedRanges = new HashMap<>();
     for (TopicPartition partition : changedPartitions) {
       UUID topicId = requireNonNull(topicIds.get(partition));
-      firstOmittedOffsets.remove(partition);
       if (!topicId.equals(currentIds.get(partition))) {
         continue;
       }
@@ -217,11 +219,6 @@ final class CompletedRanges<K, V> {
               encoded,
               lastStoredOffsets.get(partition),
               own.getGroupOffset(encoded.metadata())));
-      long encodedEnd =
-          CompletedRange.decodeRange(clusterId, encoded).orElseThrow().getLastEndOffset();
-      if (encodedEnd < range.getLastEndOffset()) {
-        firstOmittedOffsets.put(partition, encodedEnd);
-      }
     }
     pendingWrite =
         new Write(
@@ -299,15 +296,13 @@ final class CompletedRanges<K, V> {
     return !changedPartitions.isEmpty();
   }
 
-  /** Requires that {@code record} was complete before the latest write, which has ended. */
-  boolean isStored(ConsumerRecord<K, V> record) {
-    Long firstOmittedOffset =
-        firstOmittedOffsets.get(new TopicPartition(record.topic(), record.partition()));
-    return firstOmittedOffset == null || record.offset() < firstOmittedOffset;
+  boolean isAssigned(TopicPartition partition) {
+    return assignedPartitions.contains(partition);
   }
 
   void addPartitions(Collection<TopicPartition> partitions) {
     removePartitions(partitions);
+    assignedPartitions.addAll(partitions);
     topicIds.putAll(findTopicIds(partitions));
   }
 
@@ -316,7 +311,7 @@ final class CompletedRanges<K, V> {
     partitions.forEach(ranges::remove);
     partitions.forEach(lastStoredOffsets::remove);
     partitions.forEach(progress::remove);
-    partitions.forEach(firstOmittedOffsets::remove);
+    partitions.forEach(assignedPartitions::remove);
   }
 
   /**
@@ -333,7 +328,6 @@ final class CompletedRanges<K, V> {
 
   private void resetPartition(TopicPartition partition) {
     ranges.remove(partition);
-    firstOmittedOffsets.remove(partition);
     rewindPartition(partition);
   }
 

@@ -7,13 +7,14 @@ import io.verdict.client.VerdictAdmin;
 import io.verdict.client.kafka.KafkaProperties;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -101,15 +102,16 @@ public final class Cutover {
     group.endOffsets(partitions).forEach((key, offset) -> endOffsets.put(key.partition(), offset));
     SortedMap<Integer, Long> offsets = new TreeMap<>(selectOffsets.apply(endOffsets));
     Map<Integer, CompletedRange> progress = new HashMap<>();
-    for (Consumer<?, ?> consumer : List.of(store, group)) {
-      consumer
-          .committed(partitions)
-          .forEach(
-              (partition, stored) ->
-                  CompletedRange.decodeRange(clusterId, stored)
-                      .filter(range -> range.matchesTopic(topicId))
-                      .filter(range -> range.endOffset() > range.getCutoverOffset())
-                      .ifPresent(range -> progress.put(partition.partition(), range)));
+    Map<TopicPartition, OffsetAndMetadata> storedOffsets = store.committed(partitions);
+    Map<TopicPartition, OffsetAndMetadata> groupOffsets = group.committed(partitions);
+    for (TopicPartition partition : partitions) {
+      Stream.of(
+              CompletedRange.decodeRange(clusterId, storedOffsets.get(partition)),
+              CompletedRange.decodeCopy(clusterId, groupOffsets.get(partition)))
+          .flatMap(Optional::stream)
+          .filter(range -> range.matchesTopic(topicId))
+          .filter(range -> range.endOffset() > range.getCutoverOffset())
+          .forEachOrdered(range -> progress.put(partition.partition(), range));
     }
     // A repeated declaration must not mark a running group's backlog as processed.
     offsets

@@ -48,25 +48,38 @@ record CutoverCheck(Consumer<?, ?> source, RangeStore store, UUID clusterId) {
    * those.
    *
    * @throws CutoverRequiredException if a partition without a completed range begins with a record
-   *     that is older than the cluster or the topic
+   *     that is older than the cluster or the topic, or if the group is new and the topic cannot
+   *     have such evidence
    */
   void checkTopic(String topic, UUID topicId) {
-    Optional<Instant> foundingTime = TimestampedIds.findCreationTime(clusterId);
-    if (foundingTime.isEmpty()) {
-      return; // Before release 0.4, groups processed such records without a declaration.
+    Set<TopicPartition> partitions = Cutover.listPartitions(source, topic);
+    var groupOffsets = source.committed(partitions);
+    var storedOffsets = store.readOffsets(partitions);
+    boolean hasProgress =
+        partitions.removeIf(
+            partition ->
+                CompletedRange.decodeCopy(clusterId, groupOffsets.get(partition)).isPresent()
+                    || CompletedRange.decodeRange(clusterId, storedOffsets.get(partition))
+                        .isPresent());
+    Optional<Instant> topicTime = TimestampedIds.findCreationTime(topicId);
+    if (!hasProgress) {
+      source
+          .beginningOffsets(partitions)
+          .forEach(
+              (partition, offset) -> {
+                if (topicTime.isEmpty()) {
+                  throw createException(partition, "topic was created before release 0.4");
+                }
+                if (offset > 0) {
+                  throw createException(partition, "first records have been deleted");
+                }
+              });
     }
     Instant earliestLocalTime =
         Collections.max(
             List.of(
-                foundingTime.get(),
-                TimestampedIds.findCreationTime(topicId)
-                    .orElse(Instant.EPOCH)
-                    .minus(MAX_TOPIC_CLOCK_SKEW)));
-    Set<TopicPartition> partitions = Cutover.listPartitions(source, topic);
-    for (var offsets : List.of(source.committed(partitions), store.readOffsets(partitions))) {
-      partitions.removeIf(
-          partition -> CompletedRange.decodeRange(clusterId, offsets.get(partition)).isPresent());
-    }
+                TimestampedIds.findCreationTime(clusterId).orElse(Instant.EPOCH),
+                topicTime.orElse(Instant.EPOCH).minus(MAX_TOPIC_CLOCK_SKEW)));
     source
         .offsetsForTimes(partitions.stream().collect(toMap(identity(), partition -> 0L)))
         .forEach(

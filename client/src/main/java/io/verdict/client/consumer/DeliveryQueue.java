@@ -23,8 +23,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -43,10 +43,30 @@ final class DeliveryQueue<K, V> {
 
   private record OrderingKey(TopicPartition partition, Object recordKey) {}
 
+  private final class PartitionState {
+    final CompletionWindow window = new CompletionWindow();
+
+    /** The deliveries that the window has not admitted. */
+    final Queue<Entry> backlog = new ArrayDeque<>();
+
+    /** The ready deliveries that wait for {@link #blocker}. */
+    final List<Entry> blocked = new ArrayList<>();
+
+    /** A synchronous executor's unsent call, which no later record may pass. */
+    @Nullable Entry blocker;
+
+    int successorCount;
+
+    boolean isFull() {
+      return !backlog.isEmpty() || successorCount + blocked.size() >= MAX_WAITING_COUNT;
+    }
+  }
+
   private final class Entry {
     final Delivery<K, V> delivery;
     final Runnable markCompleted;
     final TopicPartition partition;
+    final PartitionState partitionState;
     final OrderingKey orderingKey;
     final long sequence = nextSequence++;
     boolean isInFlight;
@@ -58,11 +78,9 @@ final class DeliveryQueue<K, V> {
       this.delivery = delivery;
       this.markCompleted = markCompleted;
       partition = new TopicPartition(delivery.record.topic(), delivery.record.partition());
-      Object key = delivery.record.key();
-      orderingKey =
-          new OrderingKey(
-              partition,
-              key instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : key == null ? this : key);
+      partitionState = partitionStates.computeIfAbsent(partition, unused -> new PartitionState());
+      ByteBuffer key = KeyBytes.takeBytes(delivery.record);
+      orderingKey = new OrderingKey(partition, key == null ? this : key);
     }
   }
 
@@ -73,7 +91,7 @@ final class DeliveryQueue<K, V> {
   /** For each key with an incomplete delivery, the later ones. */
   private final Map<OrderingKey, Queue<Entry>> successors = new HashMap<>();
 
-  private final Map<TopicPartition, Integer> successorCounts = new HashMap<>();
+  private final Map<TopicPartition, PartitionState> partitionStates = new HashMap<>();
   private final Queue<Entry> ready = new PriorityQueue<>(comparingLong(entry -> entry.sequence));
 
   /** No new delivery starts before these, which keeps the order of a synchronous executor. */
@@ -102,18 +120,8 @@ final class DeliveryQueue<K, V> {
 
   void addDelivery(Delivery<K, V> delivery, Runnable markCompleted) {
     Entry entry = new Entry(delivery, markCompleted);
-    if (delivery.isCompleted()) {
-      markCompleted.run();
-      unstored.add(entry);
-      return;
-    }
-    Queue<Entry> waiting = successors.putIfAbsent(entry.orderingKey, new ArrayDeque<>(1));
-    if (waiting == null) {
-      ready.add(entry);
-    } else {
-      waiting.add(entry);
-      successorCounts.merge(entry.partition, 1, Integer::sum);
-    }
+    entry.partitionState.backlog.add(entry);
+    admitBacklog(entry.partitionState);
   }
 
   /** Returns false if no delivery may start now. */
@@ -122,7 +130,7 @@ final class DeliveryQueue<K, V> {
     if (entry == null && retries.isEmpty()) {
       entry = pollDueEntry(released);
       if (entry == null && inFlightCount < maxInFlightCount) {
-        entry = ready.poll();
+        entry = pollReadyEntry();
       }
     }
     if (entry != null) {
@@ -156,10 +164,10 @@ final class DeliveryQueue<K, V> {
     unstored.forEach(entry -> entry.isWritten = true);
   }
 
-  /** Ends the written deliveries that {@code isStored} accepts, and returns their number. */
-  int removeStored(Predicate<ConsumerRecord<K, V>> isStored) {
+  /** Ends the deliveries of a write that has succeeded, and returns their number. */
+  int removeStored() {
     int earlierCount = unstored.size();
-    removeEntries(unstored, entry -> entry.isWritten && isStored.test(entry.delivery.record));
+    removeEntries(unstored, entry -> entry.isWritten);
     return earlierCount - unstored.size();
   }
 
@@ -169,9 +177,9 @@ final class DeliveryQueue<K, V> {
       return partitions;
     }
     Set<TopicPartition> full = new HashSet<>();
-    successorCounts.forEach(
-        (partition, count) -> {
-          if (count >= MAX_WAITING_COUNT && partitions.contains(partition)) {
+    partitionStates.forEach(
+        (partition, state) -> {
+          if (state.isFull() && partitions.contains(partition)) {
             full.add(partition);
           }
         });
@@ -187,11 +195,10 @@ final class DeliveryQueue<K, V> {
    * Waits until no delivery of {@code partitions} runs or may hold a claim. It starts no other
    * delivery.
    *
-   * @return false after {@code timeout}
+   * @return false once {@code deadlineNanos} has passed
+   * @throws InterruptException after which another call continues
    */
-  boolean drainPartitions(Collection<TopicPartition> partitions, Duration timeout)
-      throws InterruptedException {
-    long startNanos = monotonicClock.getAsLong();
+  boolean drainPartitions(Collection<TopicPartition> partitions, long deadlineNanos) {
     Predicate<Entry> isDrained = entry -> partitions.contains(entry.partition);
     Predicate<Entry> needsRetry = isDrained.and(entry -> entry.delivery.mayHoldClaim());
     tasks.forEach(
@@ -201,10 +208,15 @@ final class DeliveryQueue<K, V> {
           }
         });
     while (tasks.keySet().stream().anyMatch(isDrained) || retries.stream().anyMatch(needsRetry)) {
-      if (monotonicClock.getAsLong() - startNanos >= timeout.toNanos()) {
+      if (monotonicClock.getAsLong() - deadlineNanos >= 0) {
         return false;
       }
-      Entry entry = ended.poll(RETRY_BACKOFF.toNanos(), TimeUnit.NANOSECONDS);
+      Entry entry;
+      try {
+        entry = ended.poll(RETRY_BACKOFF.toNanos(), TimeUnit.NANOSECONDS);
+      } catch (InterruptedException interrupt) {
+        throw new InterruptException(interrupt);
+      }
       if (entry == null) {
         List<Entry> due = retries.stream().filter(needsRetry).toList();
         retries.removeIf(needsRetry);
@@ -227,7 +239,40 @@ final class DeliveryQueue<K, V> {
       removeEntries(entries, entry -> partitions.contains(entry.partition));
     }
     successors.keySet().removeIf(key -> partitions.contains(key.partition()));
-    partitions.forEach(successorCounts::remove);
+    partitions.forEach(partitionStates::remove);
+  }
+
+  private void admitBacklog(PartitionState state) {
+    while (!state.backlog.isEmpty()
+        && state.window.tryAddRecord(state.backlog.element().delivery.record.offset())) {
+      Entry entry = state.backlog.remove();
+      if (entry.delivery.isCompleted()) {
+        markCompleted(entry);
+        continue;
+      }
+      Queue<Entry> waiting = successors.putIfAbsent(entry.orderingKey, new ArrayDeque<>(1));
+      if (waiting == null) {
+        ready.add(entry);
+      } else {
+        waiting.add(entry);
+        state.successorCount++;
+      }
+    }
+  }
+
+  private void markCompleted(Entry entry) {
+    entry.markCompleted.run();
+    entry.partitionState.window.removeRecord(entry.delivery.record.offset());
+    unstored.add(entry);
+  }
+
+  private @Nullable Entry pollReadyEntry() {
+    Entry entry = ready.poll();
+    while (entry != null && entry.partitionState.blocker != null) {
+      entry.partitionState.blocked.add(entry);
+      entry = ready.poll();
+    }
+    return entry;
   }
 
   private void removeEntries(Collection<Entry> entries, Predicate<Entry> isRemoved) {
@@ -270,23 +315,34 @@ final class DeliveryQueue<K, V> {
     switch (result) {
       case NEXT_STEP, RETRY -> scheduleRetry(retries, entry, RETRY_BACKOFF.toNanos());
       case RELEASED -> {
+        if (task.isSynchronous()) {
+          entry.partitionState.blocker = entry;
+        }
         long backoffNanos = entry.releaseBackoffNanos;
         entry.releaseBackoffNanos = Math.min(2 * backoffNanos, MAX_RELEASE_BACKOFF.toNanos());
         scheduleRetry(
             released, entry, ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos));
       }
-      case COMPLETED -> {
-        entry.markCompleted.run();
-        unstored.add(entry);
-        Entry successor = requireNonNull(successors.get(entry.orderingKey)).poll();
-        if (successor == null) {
-          successors.remove(entry.orderingKey);
-        } else {
-          ready.add(successor);
-          successorCounts.merge(entry.partition, -1, Integer::sum);
-        }
-      }
+      case COMPLETED -> completeEntry(entry);
     }
+  }
+
+  private void completeEntry(Entry entry) {
+    markCompleted(entry);
+    PartitionState state = entry.partitionState;
+    if (entry.equals(state.blocker)) {
+      state.blocker = null;
+      ready.addAll(state.blocked);
+      state.blocked.clear();
+    }
+    Entry successor = requireNonNull(successors.get(entry.orderingKey)).poll();
+    if (successor == null) {
+      successors.remove(entry.orderingKey);
+    } else {
+      ready.add(successor);
+      state.successorCount--;
+    }
+    admitBacklog(state);
   }
 
   private void scheduleRetry(Queue<Entry> entries, Entry entry, long backoffNanos) {

@@ -18,6 +18,8 @@ final class DeliveryTask {
   private final Delivery<?, ?> delivery;
   private final Executor executor;
   private final boolean isBlocking;
+  private final Thread creator = Thread.currentThread();
+  private volatile boolean isSynchronous;
 
   /**
    * @param isBlocking whether the task keeps its thread while a step runs. A blocking handler's
@@ -45,8 +47,14 @@ final class DeliveryTask {
     }
   }
 
+  /** Returns whether the executor has run the task on the polling thread. */
+  boolean isSynchronous() {
+    return isSynchronous;
+  }
+
   private void runTask() {
     if (mayStart.getAndSet(false)) {
+      isSynchronous = Thread.currentThread().equals(creator);
       runSteps();
     }
   }

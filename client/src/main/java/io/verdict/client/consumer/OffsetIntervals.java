@@ -11,6 +11,9 @@ record OffsetIntervals(List<Interval> intervals) {
   static final OffsetIntervals EMPTY = new OffsetIntervals(List.of());
   static final String PATTERN = "[0-9a-z,]*";
 
+  /** With a range's other fields, this fits the 4,096 characters of an offset's metadata. */
+  static final int MAX_TEXT_LENGTH = 3_900;
+
   private static final int RADIX = Character.MAX_RADIX;
 
   /** The end is exclusive. */
@@ -38,6 +41,9 @@ record OffsetIntervals(List<Interval> intervals) {
   /** Requires a result of {@link #encodeIntervals}. */
   static OffsetIntervals decodeIntervals(String text) {
     String[] distances = text.split(",", -1);
+    if (distances.length == 1 && !text.isEmpty()) {
+      return PackedIntervals.decodeIntervals(text);
+    }
     List<Interval> intervals = new ArrayList<>();
     long offset = 0;
     for (int index = 0; index + 1 < distances.length; index += 2) {
@@ -48,8 +54,11 @@ record OffsetIntervals(List<Interval> intervals) {
     return new OffsetIntervals(intervals);
   }
 
-  /** Writes each boundary's distance from the previous one, for as many intervals as fit. */
-  String encodeIntervals(int maxLength) {
+  /**
+   * Writes each boundary's distance from the previous one, or else {@link PackedIntervals}. Only
+   * intervals that release 0.4 has stored can exceed both; the last ones are then omitted.
+   */
+  String encodeIntervals() {
     StringBuilder text = new StringBuilder();
     long offset = 0;
     for (Interval interval : intervals) {
@@ -58,8 +67,8 @@ record OffsetIntervals(List<Interval> intervals) {
               + Long.toString(interval.startOffset() - offset, RADIX)
               + ","
               + Long.toString(interval.endOffset() - interval.startOffset(), RADIX);
-      if (text.length() + distances.length() > maxLength) {
-        break;
+      if (text.length() + distances.length() > MAX_TEXT_LENGTH) {
+        return PackedIntervals.encodeIntervals(this).orElseGet(text::toString);
       }
       text.append(distances);
       offset = interval.endOffset();

@@ -2,7 +2,6 @@ package io.verdict.client.consumer;
 
 import io.verdict.client.consumer.CompletedRange.Identity;
 import io.verdict.client.consumer.OffsetIntervals.Interval;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -22,6 +21,10 @@ final class ReadProgress {
   private final NavigableMap<Long, Position> incompleteRecords = new TreeMap<>();
   private long startOffset;
   private Position next;
+
+  /** The offset after the last completed record. */
+  private long completedEndOffset;
+
   private long lastLeaderEpoch = -1;
   private long maxTimestamp = ConsumerRecord.NO_TIMESTAMP;
 
@@ -38,6 +41,7 @@ final class ReadProgress {
     if (offset < next.offset()) {
       incompleteRecords.tailMap(offset).clear();
       startOffset = Math.min(startOffset, offset);
+      completedEndOffset = Math.min(completedEndOffset, offset);
       next = new Position(offset, Optional.empty());
     }
     return next.offset();
@@ -61,16 +65,14 @@ final class ReadProgress {
     return new OffsetAndMetadata(position.offset(), position.leaderEpoch(), metadata);
   }
 
+  /** Each incomplete record excludes only its own offset, as {@link CompletionWindow} assumes. */
   CompletedRange createRange(UUID topicId, long cutoverOffset) {
     Stream.Builder<Interval> intervals = Stream.builder();
-    long intervalStart = next.offset();
-    for (Map.Entry<Long, Position> entry : incompleteRecords.entrySet()) {
-      if (intervalStart < entry.getValue().offset()) {
-        intervals.add(new Interval(intervalStart, entry.getValue().offset()));
-      }
-      intervalStart = entry.getKey() + 1;
+    long intervalEnd = completedEndOffset;
+    for (long offset : incompleteRecords.headMap(intervalEnd, false).descendingKeySet()) {
+      intervals.add(new Interval(offset + 1, intervalEnd));
+      intervalEnd = offset;
     }
-    intervals.add(new Interval(intervalStart, next.offset()));
     return new CompletedRange(
         startOffset,
         getFirstIncompletePosition().offset(),
@@ -83,6 +85,7 @@ final class ReadProgress {
   private void removeRecord(long offset, Position position) {
     if (incompleteRecords.get(offset) == position) {
       incompleteRecords.remove(offset);
+      completedEndOffset = Math.max(completedEndOffset, offset + 1);
     }
   }
 

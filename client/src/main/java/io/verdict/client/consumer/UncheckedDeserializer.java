@@ -12,9 +12,10 @@ import org.apache.kafka.common.serialization.Deserializer;
 
 /**
  * Wraps a deserializer's checked exceptions, which Kotlin and Scala throw, and its errors. After
- * one of those, Kafka's consumer would skip the failing record and the others of its poll.
+ * one of those, Kafka's consumer would skip the failing record and the others of its poll. A key's
+ * deserializer also attaches its {@link KeyBytes}.
  */
-record UncheckedDeserializer<T>(Deserializer<T> delegate)
+record UncheckedDeserializer<T>(Deserializer<T> delegate, boolean isKey)
     implements Deserializer<T>, ClusterResourceListener {
   @SuppressWarnings("unchecked") // As in Kafka, the caller vouches for the class's type argument.
   static <T> Deserializer<T> createDeserializer(Map<String, Object> properties, boolean isKey) {
@@ -24,7 +25,7 @@ record UncheckedDeserializer<T>(Deserializer<T> delegate)
         config.getConfiguredInstance(
             isKey ? "key.deserializer" : "value.deserializer", Deserializer.class);
     delegate.configure(config.originals(), isKey);
-    return new UncheckedDeserializer<>(delegate);
+    return new UncheckedDeserializer<>(delegate, isKey);
   }
 
   @Override
@@ -35,6 +36,9 @@ record UncheckedDeserializer<T>(Deserializer<T> delegate)
   /** This is the overload that Kafka's consumer calls. */
   @Override
   public T deserialize(String topic, Headers headers, ByteBuffer data) {
+    if (isKey && data != null) {
+      KeyBytes.attachBytes(headers, data);
+    }
     try {
       return delegate.deserialize(topic, headers, data);
     } catch (Exception | Error failure) {

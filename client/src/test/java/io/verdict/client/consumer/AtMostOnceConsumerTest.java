@@ -1,5 +1,6 @@
 package io.verdict.client.consumer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -47,6 +48,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
@@ -66,6 +68,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class AtMostOnceConsumerTest {
   private static final TopicPartition PARTITION = new TopicPartition("orders", 0);
@@ -102,6 +106,8 @@ class AtMostOnceConsumerTest {
   private Executor executor = Runnable::run;
   private volatile Runnable beforeRangeWrite = () -> {};
   private Runnable afterCall = () -> {};
+  private long beginningOffset;
+  private ConsumerRecords<String, String> prefetchedRecords = ConsumerRecords.empty();
 
   @BeforeEach
   void assignRangeStore() {
@@ -156,24 +162,69 @@ class AtMostOnceConsumerTest {
     assertThatThrownBy(() -> finishPoll(consumer)).isInstanceOf(CutoverRequiredException.class);
   }
 
-  @Test
-  void requiresNoCutoverInAnUpgradedCluster() {
+  /** The topic was created at 200 s. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "200000, false"})
+  void comparesTimestampsInAnUpgradedCluster(long firstTimestamp, boolean isStopped) {
     clusterId = new UUID(1, 1);
     topicId = Optional.of(createId(200_000));
+    timestamp = firstTimestamp;
 
-    finishPoll(openConsumer(0, "a"));
+    assertThat(isStoppedForACutover(openConsumer(0, "a"))).isEqualTo(isStopped);
+  }
 
-    assertThat(calls).containsExactly("process a");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsANewGroupIfTheTopicsOriginIsUnknown(boolean hasDeletedRecords) {
+    if (hasDeletedRecords) {
+      beginningOffset = 5;
+    } else {
+      clusterId = new UUID(1, 1);
+      topicId = Optional.of(new UUID(0, 1));
+    }
+
+    assertThat(isStoppedForACutover(openConsumer(beginningOffset, "a"))).isTrue();
+    declareCutover(beginningOffset);
+    assertThat(isStoppedForACutover(openConsumer(beginningOffset, "a"))).isFalse();
+  }
+
+  @Test
+  void requiresNoCutoverOfAGroupWithProgressInAnotherPartition() {
+    clusterId = new UUID(1, 1);
+    topicId = Optional.of(new UUID(0, 1));
+    rangeStore.commitSync(Map.of(OTHER_PARTITION, new OffsetAndMetadata(3, "0")));
+
+    assertThat(isStoppedForACutover(openConsumer(0, "a"))).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without the header, such a record equals one of an application's producer",
+      withExceptions = AssertionFailedError.class)
+  void stopsANewGroupIfAMirrorWithoutTheHeaderCopiesOnlyNewerRecords() {
+    foundCluster(100_000, 200_000);
+    timestamp = 300_000;
+
+    assertThat(isStoppedForACutover(openConsumer(0, "mirrored"))).isTrue();
+  }
+
+  @Test
+  void takesNoNumericMetadataOfTheGroupsOffsetForARange() {
+    foundCluster(100_000, 100_000);
+    AtMostOnceConsumer<String, String> consumer = openConsumer(1, "b");
+    source.commitSync(Map.of(PARTITION, new OffsetAndMetadata(1, "0")));
+
+    assertThat(isStoppedForACutover(consumer)).isTrue();
   }
 
   @Test
   void stopsAtAMirroredRecordInAnUpgradedCluster() {
     clusterId = new UUID(1, 1);
-    topicId = Optional.of(new UUID(0, 1));
     headers.add(CutoverCheck.MIRRORED_HEADER, null);
 
     assertThatThrownBy(() -> finishPoll(openConsumer(0, "a")))
-        .isInstanceOf(CutoverRequiredException.class);
+        .isInstanceOf(CutoverRequiredException.class)
+        .hasMessageContaining(CutoverCheck.MIRRORED_HEADER);
   }
 
   @ParameterizedTest
@@ -652,18 +703,79 @@ class AtMostOnceConsumerTest {
   }
 
   @Test
-  void keepsCompletionsInFlightWhileTheyExceedTheOffsetsMetadata() {
+  void storesEveryCompletionBetweenManyIncompleteRecords() {
     String[] keys = IntStream.range(0, 2_400).mapToObj(index -> index + "-").toArray(String[]::new);
     LongStream.range(0, 1_200).forEach(index -> getCallResult(2 * index + 1).complete(true));
-    var consumer = openAsyncConsumer(keys.length, keys);
-    waitUntil(consumer, () -> assertThat(calls).hasSize(keys.length));
-    waitUntil(consumer, () -> assertThat(finishedCount).isGreaterThan(900));
-
-    assertThat(finishedCount).isLessThan(1_000);
+    waitUntil(
+        openAsyncConsumer(keys.length, keys), () -> assertThat(finishedCount).isEqualTo(1_200));
     assertThat(source.committed(Set.of(PARTITION)).get(PARTITION).metadata())
         .hasSizeLessThan(4_097);
-    callResults.values().forEach(result -> result.complete(true));
-    waitUntil(consumer, () -> assertThat(finishedCount).isEqualTo(keys.length));
+    calls.clear();
+
+    // The first consumer has crashed.
+    waitUntil(
+        openAsyncConsumer(keys.length, keys), () -> assertThat(finishedCount).isEqualTo(3_600));
+
+    assertThat(calls)
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, 1_200)
+                .mapToObj(index -> "ALREADY_CLAIMED %d-%<d".formatted(2 * index))
+                .toList());
+  }
+
+  @Test
+  void startsNoCallWhoseCompletionCouldNotBeStored() {
+    var consumer = openAsyncConsumer(5_000);
+    // The offsets between these records belong to aborted transactions.
+    long distance = 1L << 30;
+    for (int index = 0; index < 900; index++) {
+      addRecords(index * distance, index + "-");
+    }
+    waitUntil(consumer, () -> assertThat(source.paused()).containsExactly(PARTITION));
+    waitUntil(consumer, () -> assertThat(calls).hasSizeGreaterThan(500));
+    assertThat(calls).hasSizeLessThan(700);
+
+    LongStream.range(0, 450)
+        .forEach(index -> getCallResult((2 * index + 1) * distance).complete(true));
+    waitUntil(consumer, () -> assertThat(finishedCount).isEqualTo(450));
+
+    CompletedRange range =
+        CompletedRange.decodeRange(
+                clusterId, rangeStore.committed(Set.of(PARTITION)).get(PARTITION))
+            .orElseThrow();
+    for (int index = 0; index < 900; index++) {
+      assertThat(range.containsOffset(index * distance)).isEqualTo(index % 2 == 1);
+    }
+  }
+
+  @Test
+  void ordersRecordsByTheBytesOfTheirKeys() {
+    var consumer = openAsyncConsumer(10);
+    List<ConsumerRecord<String, String>> records =
+        List.of(
+            createRecord(0, "a", "same"), createRecord(1, "b", "same"), createRecord(2, "c", "c"));
+    records.forEach(source::addRecord);
+    getCallResult(2).complete(true);
+
+    waitUntil(consumer, () -> assertThat(finishedCount).isOne());
+
+    assertThat(calls).containsExactlyInAnyOrder("process a0", "process c2");
+    assertThat(records).allSatisfy(record -> assertThat(record.headers().toArray()).isEmpty());
+  }
+
+  @Test
+  void ignoresThePrefetchedRecordsOfALostPartition() {
+    var consumer = openConsumer(0);
+    source.rebalance(List.of());
+    prefetchedRecords =
+        new ConsumerRecords<>(Map.of(PARTITION, List.of(createRecord(2, "c", "c"))), Map.of());
+    consumer.processRecords(Duration.ZERO);
+
+    source.rebalance(List.of(PARTITION));
+    addRecords(0, "a", "b", "c");
+    finishPoll(consumer);
+
+    assertThat(calls).containsExactly("process a", "process b", "process c");
   }
 
   @Test
@@ -689,35 +801,51 @@ class AtMostOnceConsumerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void waitsForTheCallsInFlightBeforeItReleasesAPartition(boolean isClosing) {
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void waitsForTheCallsInFlightBeforeItReleasesAPartition(
+      boolean isClosing, boolean isInterrupted) {
     var consumer = openAsyncConsumer(1, "a", "b");
     waitForCalls(consumer, "process a0");
     CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS)
         .execute(() -> getCallResult(0).complete(true));
 
+    if (isInterrupted) {
+      Thread.currentThread().interrupt();
+    }
     if (isClosing) {
       consumer.close();
     } else {
       source.rebalance(List.of());
     }
 
+    assertThat(Thread.interrupted()).isEqualTo(isInterrupted);
     assertThat(attempts).hasSize(1);
     waitForCalls(openAsyncConsumer(1, "a", "b"), "process a0", "process b1");
   }
 
   @Test
-  void retriesAnUnsentCallAfterABackoffAlsoWithTheLongestKey() {
+  void retriesAnUnsentCallInOrderAfterABackoffAlsoWithTheLongestKey() {
     String key = "\uD83D\uDCB3".repeat(63) + "abc";
     unsentCalls.addAll(List.of("process " + key, "process " + key));
     var consumer = openConsumer(0, key, "b");
 
-    assertThat(consumer.processRecords(Duration.ZERO)).isOne();
-    assertThat(calls).containsExactly("process " + key, "process b");
+    assertThat(consumer.processRecords(Duration.ZERO)).isZero();
+    assertThat(calls).containsExactly("process " + key);
     finishPoll(consumer);
 
     assertThat(calls)
-        .containsExactly("process " + key, "process b", "process " + key, "process " + key);
+        .containsExactly("process " + key, "process " + key, "process " + key, "process b");
+  }
+
+  @Test
+  void passesAnUnsentAsynchronousCall() {
+    getCallResult(0).completeExceptionally(new CallNotSentException("Injected", null));
+    var consumer = openAsyncConsumer(10, "a");
+    waitUntil(consumer, () -> assertThat(calls).hasSizeGreaterThan(1));
+
+    addRecords(1, "b");
+
+    waitUntil(consumer, () -> assertThat(calls).contains("process b1"));
   }
 
   @Test
@@ -770,6 +898,16 @@ class AtMostOnceConsumerTest {
             new RecordHeaders(),
             "Injected",
             cause));
+  }
+
+  private boolean isStoppedForACutover(AtMostOnceConsumer<String, String> consumer) {
+    try {
+      finishPoll(consumer);
+      return false;
+    } catch (CutoverRequiredException required) {
+      assertThat(calls).isEmpty();
+      return true;
+    }
   }
 
   private void claimKey(String key) {
@@ -837,7 +975,6 @@ class AtMostOnceConsumerTest {
             maxInFlightCount,
             () -> nowNanos);
     source.rebalance(List.of(PARTITION));
-    source.updateBeginningOffsets(Map.of(PARTITION, 0L));
     source.seek(PARTITION, startOffset);
     addRecords(startOffset, keys);
     return consumer;
@@ -847,6 +984,13 @@ class AtMostOnceConsumerTest {
   private MockConsumer<String, String> createGroup() {
     MockConsumer<String, String> group =
         new MockConsumer<>("earliest") {
+          @Override
+          public synchronized ConsumerRecords<String, String> poll(Duration timeout) {
+            ConsumerRecords<String, String> records = prefetchedRecords;
+            prefetchedRecords = ConsumerRecords.empty();
+            return records.isEmpty() ? super.poll(timeout) : records;
+          }
+
           @Override
           public synchronized Map<TopicPartition, OffsetAndTimestamp> offsetsForTimes(
               Map<TopicPartition, Long> timestamps) {
@@ -859,6 +1003,7 @@ class AtMostOnceConsumerTest {
                                 0, partition.equals(PARTITION) ? timestamp : otherFirstTimestamp)));
           }
         };
+    group.updateBeginningOffsets(Map.of(PARTITION, beginningOffset, OTHER_PARTITION, 0L));
     group.updatePartitions(
         "orders",
         IntStream.range(0, 2)
@@ -869,7 +1014,6 @@ class AtMostOnceConsumerTest {
 
   private Map<Integer, Long> declareCutover(long offset) {
     MockConsumer<String, String> group = createGroup();
-    group.updateBeginningOffsets(Map.of(PARTITION, 0L, OTHER_PARTITION, 0L));
     group.updateEndOffsets(Map.of(PARTITION, offset, OTHER_PARTITION, 0L));
     return Cutover.storeCutover(
         group, rangeStore, clusterId, "orders", topicId.orElseThrow(), endOffsets -> endOffsets);
@@ -895,20 +1039,25 @@ class AtMostOnceConsumerTest {
 
   private void addRecords(long startOffset, String... keys) {
     for (int index = 0; index < keys.length; index++) {
-      source.addRecord(
-          new ConsumerRecord<>(
-              "orders",
-              0,
-              startOffset + index,
-              timestamp,
-              TimestampType.CREATE_TIME,
-              0,
-              0,
-              keys[index],
-              "",
-              new RecordHeaders(headers.toArray()),
-              Optional.of(leaderEpoch)));
+      source.addRecord(createRecord(startOffset + index, keys[index], keys[index]));
     }
+  }
+
+  private ConsumerRecord<String, String> createRecord(long offset, String key, String keyBytes) {
+    RecordHeaders recordHeaders = new RecordHeaders(headers.toArray());
+    KeyBytes.attachBytes(recordHeaders, UTF_8.encode(keyBytes));
+    return new ConsumerRecord<>(
+        "orders",
+        0,
+        offset,
+        timestamp,
+        TimestampType.CREATE_TIME,
+        0,
+        0,
+        key,
+        "",
+        recordHeaders,
+        Optional.of(leaderEpoch));
   }
 
   /** Models a cluster that has forgotten every key that was created before now. */

@@ -8,12 +8,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.ClusterResource;
 import org.apache.kafka.common.ClusterResourceListener;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.SerializationException;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
+import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,7 +34,8 @@ class UncheckedDeserializerTest {
         new UncheckedDeserializer<String>(
             (topic, data) -> {
               throw ExceptionUtils.throwAsUncheckedException(failure);
-            });
+            },
+            /* isKey= */ false);
 
     assertThatThrownBy(
             () -> deserializer.deserialize("orders", new RecordHeaders(), ByteBuffer.allocate(1)))
@@ -46,7 +49,8 @@ class UncheckedDeserializerTest {
         new UncheckedDeserializer<String>(
             (topic, data) -> {
               throw ExceptionUtils.throwAsUncheckedException(new InterruptedException());
-            });
+            },
+            /* isKey= */ false);
 
     Throwable failure =
         catchThrowable(
@@ -54,6 +58,16 @@ class UncheckedDeserializerTest {
 
     assertThat(Thread.interrupted()).isTrue();
     assertThat(failure).isInstanceOf(InterruptException.class);
+  }
+
+  @Test
+  void attachesTheBytesOfAKeyThatItsDeserializerConsumes() {
+    var deserializer = new UncheckedDeserializer<>(new ByteBufferDeserializer(), /* isKey= */ true);
+    var record = new ConsumerRecord<>("orders", 0, 0, "key", "value");
+
+    deserializer.deserialize("orders", record.headers(), ByteBuffer.wrap(new byte[] {7})).get();
+
+    assertThat(KeyBytes.takeBytes(record)).isEqualTo(ByteBuffer.wrap(new byte[] {7}));
   }
 
   @Test
@@ -66,7 +80,8 @@ class UncheckedDeserializerTest {
       }
     }
     ClusterResourceListeners listeners = new ClusterResourceListeners();
-    listeners.maybeAdd(new UncheckedDeserializer<>(new ListeningDeserializer()));
+    listeners.maybeAdd(
+        new UncheckedDeserializer<>(new ListeningDeserializer(), /* isKey= */ false));
 
     listeners.onUpdate(new ClusterResource("cluster"));
 
