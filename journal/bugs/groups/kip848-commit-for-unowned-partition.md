@@ -17,4 +17,4 @@ because the duplicate commit has exactly the owner's offset.
 commits outside transactions, are unchanged.
 
 **Test.** `PartitionOwnershipTest.refusesOffsetOfUnownedPartition` and
-`refusesDepartedMemberOnlyAfterFetchBeforeAssignment`.
+`refusesDepartedMemberWithoutAFetchAsTheOwner`.

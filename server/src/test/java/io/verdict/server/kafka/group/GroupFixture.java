@@ -55,7 +55,9 @@ import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitReque
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
 import org.apache.kafka.common.message.SyncGroupRequestData;
@@ -398,6 +400,20 @@ public final class GroupFixture {
         .get(0)
         .partitions()
         .get(0);
+  }
+
+  public void fetchOffsetsAsMember(Member member) {
+    var topic = new OffsetFetchRequestTopics().setName(TOPIC).setPartitionIndexes(List.of(0, 1));
+    var group =
+        new OffsetFetchRequestGroup()
+            .setGroupId(GROUP)
+            .setMemberId(member.memberId())
+            .setMemberEpoch(member.generationId())
+            .setTopics(List.of(topic));
+    this.<OffsetFetchResponseData>callCoordinator(
+        new OffsetFetchRequestData().setRequireStable(true).setGroups(List.of(group)),
+        9,
+        response -> response.groups().get(0).errorCode());
   }
 
   public long waitForStableOffset() {

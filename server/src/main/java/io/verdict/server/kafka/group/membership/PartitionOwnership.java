@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>Each partition must be assigned to the member, or be pending revocation.
- *   <li>If a rejoined member may have stale input, its first transaction for each partition must
+ *   <li>A rejoined member may have stale input, so its first transaction for each partition must
  *       have that offset fetched as the owner, and advance a fetched offset. Otherwise it is
  *       refused, which makes the application rewind that partition. Refusing more would block an
  *       application that seeks and never fetches offsets.
@@ -213,30 +213,25 @@ public final class PartitionOwnership {
 
   /** Must receive each fetch of stable offsets. */
   public void trackFetch(OffsetFetchRequestGroup request, OffsetFetchResponseGroup response) {
-    Map<PartitionKey, Long> offsets = new HashMap<>();
+    // The Java client omits its member id while it joins, and such a fetch does not count.
+    if (request.memberId() == null) {
+      return;
+    }
+    MemberKey key = new MemberKey(request.groupId(), request.memberId());
+    Rejoin rejoin = rejoins.get(key);
+    if (rejoin == null) {
+      return;
+    }
     for (var topic : response.topics()) {
       for (var partition : topic.partitions()) {
         if (partition.errorCode() == Errors.NONE.code()) {
-          offsets.put(
+          rejoin.fetchedOffsets.put(
               new PartitionKey(topic.topicId(), partition.partitionIndex()),
               Math.max(0, partition.committedOffset()));
         }
       }
     }
-    // The Java client omits its member id while it joins.
-    boolean isAnonymous = request.memberId() == null;
-    rejoins.forEach(
-        (key, rejoin) -> {
-          if (key.groupId().equals(request.groupId())
-              && (isAnonymous || key.memberId().equals(request.memberId()))) {
-            Set<PartitionKey> ownedPartitions = getOwnedPartitions(key);
-            rejoin.mayHaveStaleInput |= !ownedPartitions.containsAll(offsets.keySet());
-            if (!isAnonymous) {
-              rejoin.fetchedOffsets.putAll(offsets);
-              rejoin.fetchedOffsets.keySet().retainAll(ownedPartitions);
-            }
-          }
-        });
+    rejoin.fetchedOffsets.keySet().retainAll(getOwnedPartitions(key));
   }
 
   /**
@@ -281,15 +276,15 @@ public final class PartitionOwnership {
   }
 
   /**
-   * A member that left rejoins only in a poll. In that poll, the Java client can apply an
-   * assignment from before it left, which shows as a fetch for a partition that it does not own.
+   * A member that left rejoins only in a poll. In that poll, the Java client can still apply an
+   * assignment, or return prefetched records, from before it left.
    */
   private void trackDeparture(MemberKey key, boolean isJavaClient) {
     Rejoin rejoin = rejoins.get(key);
     if (!isJavaClient) {
       rejoins.remove(key);
     } else if (rejoin == null || rejoin.refusedTransactionId == null) {
-      startRejoin(key, Kind.DEPARTED, CHECKPOINT_RETENTION_NANOS);
+      startRejoin(key, Kind.FENCED, CHECKPOINT_RETENTION_NANOS);
     } else {
       // Resubscribing rewinds every partition, and must not cause another refusal.
       rejoin.hasLeftAfterRefusal = true;

@@ -29,7 +29,6 @@ final class Rejoin {
   /** Until then it is in the session checkpoint. A classic member's checks end then too. */
   long deadlineNanos;
 
-  boolean mayHaveStaleInput;
   boolean hasLeftAfterRefusal;
 
   /** Null unless the latest transaction was refused. */
@@ -39,6 +38,7 @@ final class Rejoin {
 
   /** The names are stored. */
   enum Kind {
+    /** Stored by release 0.4, and treated like {@link #FENCED}. */
     DEPARTED,
     FENCED,
     CLASSIC
@@ -64,19 +64,15 @@ final class Rejoin {
 
   Rejoin(Kind kind, long deadlineNanos) {
     this.isClassic = kind == Kind.CLASSIC;
-    this.mayHaveStaleInput = kind != Kind.DEPARTED;
     this.deadlineNanos = deadlineNanos;
   }
 
   Kind getKind() {
-    if (isClassic) {
-      return Kind.CLASSIC;
-    }
-    return mayHaveStaleInput ? Kind.FENCED : Kind.DEPARTED;
+    return isClassic ? Kind.CLASSIC : Kind.FENCED;
   }
 
   boolean needsValidation() {
-    return mayHaveStaleInput && !hasLeftAfterRefusal;
+    return !hasLeftAfterRefusal;
   }
 
   /** Returns whether the transaction may have {@code offsets}, and marks them as checked. */

@@ -11,10 +11,6 @@ import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
-import org.apache.kafka.common.message.OffsetFetchRequestData;
-import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
-import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
-import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,7 +64,7 @@ class PartitionOwnershipTest {
     Member member = rejoinAfterSessionTimeout();
     assertThat(commitOffset(Member.NONE, 1, 10)).isEqualTo(Errors.NONE);
     if (fetchesPositions) {
-      fetchOffset(member);
+      fixture.fetchOffsetsAsMember(member);
     }
 
     for (Errors expected : List.of(Errors.ILLEGAL_GENERATION, Errors.NONE)) {
@@ -93,7 +89,7 @@ class PartitionOwnershipTest {
   @Test
   void refusesFencedMemberThatCommitsFetchedPosition() {
     Member member = rejoinAfterSessionTimeout();
-    fetchOffset(member);
+    fixture.fetchOffsetsAsMember(member);
 
     assertThat(commitOffset(member, 10)).isEqualTo(Errors.ILLEGAL_GENERATION);
   }
@@ -101,7 +97,7 @@ class PartitionOwnershipTest {
   @Test
   void acceptsFencedMemberThatResumesFromFetchedOffset() {
     Member member = rejoinAfterSessionTimeout();
-    fetchOffset(member);
+    fixture.fetchOffsetsAsMember(member);
 
     assertThat(commitOffset(member, 20)).isEqualTo(Errors.NONE);
     assertThat(commitOffset(member, 5)).isEqualTo(Errors.NONE);
@@ -112,20 +108,29 @@ class PartitionOwnershipTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void refusesDepartedMemberOnlyAfterFetchBeforeAssignment(boolean fetchesEarly) {
+  void refusesDepartedMemberWithoutAFetchAsTheOwner(boolean fetchesEarly) {
     fixture.clientSoftwareName = "apache-kafka-java";
     sendHeartbeat(createHeartbeat(joinGroup("slow")).setMemberEpoch(-1));
     Member owner = joinGroup("owner");
     Member slow = joinGroup("slow");
     if (fetchesEarly) {
-      fetchOffset(slow);
+      fixture.fetchOffsetsAsMember(slow);
     }
     assertThat(commitOffset(owner, 10)).isEqualTo(Errors.NONE);
     sendHeartbeat(createHeartbeat(owner).setMemberEpoch(-1));
     slow = new Member("slow", sendHeartbeat(createHeartbeat(slow)).memberEpoch());
 
-    assertThat(commitOffset(slow, 10))
-        .isEqualTo(fetchesEarly ? Errors.ILLEGAL_GENERATION : Errors.NONE);
+    assertThat(commitOffset(slow, 6)).isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
+  @Test
+  void acceptsDepartedMemberThatResumesFromFetchedOffset() {
+    fixture.clientSoftwareName = "apache-kafka-java";
+    sendHeartbeat(createHeartbeat(joinGroup("resubscribing")).setMemberEpoch(-1));
+    Member member = joinGroup("resubscribing");
+    fixture.fetchOffsetsAsMember(member);
+
+    assertThat(commitOffset(member, 10)).isEqualTo(Errors.NONE);
   }
 
   @Test
@@ -195,7 +200,7 @@ class PartitionOwnershipTest {
   @Test
   void refusesStalePartitionAtNextCoordinator() {
     Member member = rejoinAfterSessionTimeout();
-    fetchOffset(member);
+    fixture.fetchOffsetsAsMember(member);
     commitOffset(member, 1, 10);
     sendHeartbeat(createHeartbeat(member));
     fixture.failOverCoordinator();
@@ -221,7 +226,7 @@ class PartitionOwnershipTest {
     fixture.failOverCoordinator();
     Member owner = joinGroup("owner");
     Member slow = joinGroup("slow");
-    fetchOffset(slow);
+    fixture.fetchOffsetsAsMember(slow);
     sendHeartbeat(createHeartbeat(owner).setMemberEpoch(-1));
     slow = new Member("slow", sendHeartbeat(createHeartbeat(slow)).memberEpoch());
 
@@ -231,7 +236,7 @@ class PartitionOwnershipTest {
   @Test
   void acceptsFetchedPartitionAtNextCoordinator() {
     Member member = rejoinAfterSessionTimeout();
-    fetchOffset(member);
+    fixture.fetchOffsetsAsMember(member);
     sendHeartbeat(createHeartbeat(member));
     fixture.failOverCoordinator();
 
@@ -290,20 +295,6 @@ class PartitionOwnershipTest {
   private ConsumerGroupHeartbeatResponseData sendHeartbeat(
       ConsumerGroupHeartbeatRequestData request) {
     return fixture.callCoordinator(request, 1, ConsumerGroupHeartbeatResponseData::errorCode);
-  }
-
-  private void fetchOffset(Member member) {
-    var topic = new OffsetFetchRequestTopics().setName(TOPIC).setPartitionIndexes(List.of(0, 1));
-    var group =
-        new OffsetFetchRequestGroup()
-            .setGroupId(GROUP)
-            .setMemberId(member.memberId())
-            .setMemberEpoch(member.generationId())
-            .setTopics(List.of(topic));
-    fixture.<OffsetFetchResponseData>callCoordinator(
-        new OffsetFetchRequestData().setRequireStable(true).setGroups(List.of(group)),
-        9,
-        response -> response.groups().get(0).errorCode());
   }
 
   private Errors commitOffset(Member member, long offset) {

@@ -386,6 +386,7 @@ class TransactionalOffsetTest {
     VerdictProducer<String, String> producer = openProducerOfStaticMember();
 
     rejoinStaticMember();
+    fixture.fetchOffsetsAsMember(new Member("static", staticMemberEpoch));
 
     assertThat(commitAfterOnePoll(producer, 1)).isInstanceOf(Committed.class);
     assertThat(commitAfterOnePoll(producer, 0)).isInstanceOf(Committed.class);
