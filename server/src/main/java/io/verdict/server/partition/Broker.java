@@ -1,5 +1,7 @@
 package io.verdict.server.partition;
 
+import io.verdict.server.partition.log.StateAccount;
+import io.verdict.server.partition.write.TransactionAdmission;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
@@ -121,6 +123,7 @@ public final class Broker {
             new LoopBudget(loop, writeBudget),
             loopContext.background(),
             stateBudgets,
+            new TransactionAdmission(loop, maintenanceQueue),
             producers,
             new SequenceClock(loopContext.cluster()),
             monitor,
@@ -172,6 +175,12 @@ public final class Broker {
   /** Returns this loop's replica of a partition, or null if it has none. */
   public @Nullable Partition getPartition(int groupId) {
     return partitions.get(groupId);
+  }
+
+  /** Returns {@link StateAccount#getStoredBytes} of a replica, or 0 if this loop has none. */
+  public long getStoredBytes(int groupId) {
+    Partition partition = partitions.get(groupId);
+    return partition == null ? 0 : partition.stateAccount.getStoredBytes();
   }
 
   /** Returns a copy of the list of this loop's replicas. */

@@ -1,5 +1,6 @@
 package io.verdict.server.partition;
 
+import io.verdict.server.partition.write.TransactionAdmission;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicConfig;
@@ -26,6 +27,7 @@ public record BrokerContext(
     LoopBudget writeBudget,
     BackgroundQueue background,
     ReplicaSetBudgets stateBudgets,
+    TransactionAdmission admission,
     ProducerRegistry producers,
     SequenceClock sequenceClock,
     TransactionMonitor monitor,

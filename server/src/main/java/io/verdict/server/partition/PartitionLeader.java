@@ -357,10 +357,14 @@ public final class PartitionLeader {
       if (transaction != null && transaction.sizeBytes > Limits.MAX_TRANSACTION_BYTES) {
         return ErrorCode.LIMIT_EXCEEDED;
       }
-      if ((transaction == null
-              && state.getUnmarkedTransactionCount() >= context.config().maxOpenTransactions())
-          || !partition.stateAccount.admitsTransactionalWrite(transaction == null)) {
+      if (transaction == null
+          && state.getUnmarkedTransactionCount() >= context.config().maxOpenTransactions()) {
         return ErrorCode.OVERLOADED;
+      }
+      ErrorCode error =
+          context.admission().admitWrite(partition.stateAccount, request, transaction != null);
+      if (error != ErrorCode.NONE) {
+        return error;
       }
     }
     return replica.getAppendError();

@@ -1,5 +1,7 @@
 package io.verdict.server.partition;
 
+import io.verdict.protocol.transaction.TransactionId;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.ErrorCode;
@@ -105,7 +107,7 @@ class PartitionMemoryTest {
   void openTransactionsAtTheLimitCompleteTheirWritesAndFreeTheBudget() {
     fixture.restartWithLimit(MemoryUse.OPEN_TRANSACTIONS, 20L * StateAccount.TRANSACTION_BYTES);
     List<Write> openWrites = new ArrayList<>();
-    for (int count = 0; count < 15; count++) {
+    for (int count = 0; count < 17; count++) {
       openWrites.add(producer.writeValues("a"));
     }
     Write refused = producer.createWrite("b");
@@ -126,6 +128,75 @@ class PartitionMemoryTest {
     assertThat(fixture.nodes)
         .extracting(node -> node.getUsedBytes(MemoryUse.OPEN_TRANSACTIONS))
         .containsOnly(0L);
+  }
+
+  @Test
+  void wideTransactionsLeaveRoomForOthersAndAbortInsteadOfDeadlocking() {
+    fixture.restartWithLimit(MemoryUse.OPEN_TRANSACTIONS, 400L * StateAccount.TRANSACTION_BYTES);
+    int[] groupIds = createTopic(100);
+    List<WideTransaction> transactions = new ArrayList<>();
+    for (int producerId = 100; producerId < 104; producerId++) {
+      transactions.add(new WideTransaction(producerId, groupIds));
+    }
+    for (int round = 0; round < groupIds.length; round++) {
+      transactions.forEach(WideTransaction::writeNextPartition);
+    }
+    assertThat(transactions).allMatch(transaction -> transaction.error == ErrorCode.OVERLOADED);
+
+    producer.commitValues("small");
+    for (int round = 0; round < 200; round++) {
+      transactions.forEach(WideTransaction::writeNextPartition);
+      fixture.runForMillis(100);
+    }
+
+    assertThat(transactions)
+        .extracting(transaction -> transaction.error)
+        .containsOnly(ErrorCode.NONE, ErrorCode.WRITE_REJECTED);
+  }
+
+  /** Writes to each partition in turn, and retries OVERLOADED. */
+  private final class WideTransaction {
+    private final ScriptedProducer owner;
+    private final Write template;
+    private final int[] groupIds;
+    private int writtenCount;
+    ErrorCode error = ErrorCode.NONE;
+
+    WideTransaction(long producerId, int[] groupIds) {
+      this.groupIds = groupIds;
+      owner = new ScriptedProducer(fixture, producerId, 1);
+      template = owner.createWrite("wide");
+    }
+
+    void writeNextPartition() {
+      if (writtenCount == groupIds.length || error == ErrorCode.WRITE_REJECTED) {
+        return;
+      }
+      TransactionId id = template.transactionId();
+      Write write = new Write(groupIds[writtenCount], id, 0, 0, 60_000, template.batch());
+      error = owner.sendAndWait(write).error();
+      writtenCount += error == ErrorCode.NONE ? 1 : 0;
+      if (writtenCount == groupIds.length || error == ErrorCode.WRITE_REJECTED) {
+        fixture.shard.outcomes.put(id, error == ErrorCode.NONE);
+      }
+    }
+  }
+
+  private int[] createTopic(int partitionCount) {
+    int[] groupIds =
+        IntStream.rangeClosed(1, partitionCount).map(n -> BrokerFixture.GROUP_ID + n).toArray();
+    int[] nodeIds = {0, 1, 2};
+    fixture.publishChanges(
+        new MetadataDelta.SetTopic(new TopicMetadata(new UUID(3, 3), "sink", groupIds, Map.of())),
+        new MetadataDelta.SetReplicas(
+            groupIds, nodeIds, nodeIds, fixture.getLeader().getReplica().getVoters()),
+        new MetadataDelta.SetLeader(
+            groupIds,
+            IntStream.generate(() -> 1).limit(partitionCount).toArray(),
+            0,
+            fixture.getLeaderNode().getIdentity().incarnationId()));
+    fixture.runForMillis(2_000);
+    return groupIds;
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.verdict.server.coordinator.decision;
 
+import io.verdict.server.runtime.MemoryWaits;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
 import io.verdict.protocol.transaction.AbortReason;
@@ -34,6 +35,7 @@ public final class TransactionManager {
   private final CommitQueue commitQueue;
   private final InquiryTable inquiries;
   private final TransactionDecider decider;
+  private final MemoryWaits registrationWaits;
 
   /** A decision of a closed epoch, and the principal that opened that epoch. */
   private record ClosedDecision(String owner, Decision decision) {}
@@ -55,6 +57,7 @@ public final class TransactionManager {
     commitQueue =
         new CommitQueue(context.loop(), log, responder, maxPendingRequests, this::handleRequest);
     inquiries = new InquiryTable(log.budgets);
+    registrationWaits = new MemoryWaits(context.loop());
     decider =
         new TransactionDecider(state, store, log, keys, commitQueue, inquiries, responder, context);
   }
@@ -191,8 +194,14 @@ public final class TransactionManager {
         state.getRegistry().getCapacityError(request.id(), store.memory.maxRegistrationBytes());
     if (error == ErrorCode.NONE) {
       appendAndRepeat(request, new StateRecord.RegisterTransaction(registration));
-    } else {
-      responder.sendUndecided(request, error);
+      return;
+    }
+    responder.sendUndecided(request, error);
+    if (error == ErrorCode.OVERLOADED
+        && registration.hasWrites()
+        && state.getRegistry().countPartitions(request.id()) > 0
+        && registrationWaits.recordRefusal(request.id())) {
+      decider.abortExpiredTransaction(request.id());
     }
   }
 

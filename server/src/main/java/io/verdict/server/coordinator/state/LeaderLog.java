@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderLog {
   private static final int MAX_RECORDS_PER_ENTRY = 2_048;
 
+  /** Keeps an entry within a message, although one record can name 100,000 partitions. */
+  private static final int MAX_GROUP_IDS_PER_ENTRY = 100_000;
+
   /** An idle leader logs its time this often, so that keys and producers still expire. */
   public static final long LOG_TIME_INTERVAL_MILLIS = 2_000;
 
@@ -86,6 +89,7 @@ public final class LeaderLog {
     final CommitBatchWriter commits = new CommitBatchWriter();
     final List<StateRecord> records = new ArrayList<>();
     final List<LongConsumer> callbacks = new ArrayList<>();
+    int groupIdCount;
     long index;
   }
 
@@ -168,7 +172,16 @@ public final class LeaderLog {
   }
 
   public void appendRecord(StateRecord record) {
-    openBatch().records.add(record);
+    Batch batch = openBatch();
+    batch.records.add(record);
+    batch.groupIdCount += countGroupIds(record);
+  }
+
+  private static int countGroupIds(StateRecord record) {
+    if (record instanceof StateRecord.RegisterTransaction register) {
+      return register.registration().groupIds().length;
+    }
+    return record instanceof StateRecord.MarkPartitions mark ? mark.groupIds().length : 0;
   }
 
   /**
@@ -197,6 +210,7 @@ public final class LeaderLog {
     Batch batch = bufferedBatches.peekLast();
     if (batch == null
         || batch.commits.isFull()
+        || batch.groupIdCount >= MAX_GROUP_IDS_PER_ENTRY
         || batch.commits.getCommitCount() + batch.records.size() >= MAX_RECORDS_PER_ENTRY) {
       batch = new Batch();
       bufferedBatches.add(batch);

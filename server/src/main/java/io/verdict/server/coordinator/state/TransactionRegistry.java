@@ -29,6 +29,9 @@ public final class TransactionRegistry {
   /** A Kafka client has one undecided transaction at a time. */
   private static final int MAX_TRANSACTIONS_PER_EPOCH = 64;
 
+  /** A transaction with this many partitions leaves the last eighth of the memory to the others. */
+  private static final int WIDE_PARTITION_COUNT = 64;
+
   /** A registration with its id and its part of a snapshot, without its partitions. */
   private static final int REGISTRATION_BYTES = 128;
 
@@ -107,7 +110,15 @@ public final class TransactionRegistry {
     if (getRegistrations(id.producerId()).size() >= MAX_TRANSACTIONS_PER_EPOCH) {
       return ErrorCode.LIMIT_EXCEEDED;
     }
-    return heapBytes < maxHeapBytes ? ErrorCode.NONE : ErrorCode.OVERLOADED;
+    boolean isWide = countPartitions(id) >= WIDE_PARTITION_COUNT;
+    return heapBytes < (isWide ? maxHeapBytes / 8 * 7 : maxHeapBytes)
+        ? ErrorCode.NONE
+        : ErrorCode.OVERLOADED;
+  }
+
+  public int countPartitions(TransactionId id) {
+    TransactionRegistration registration = findRegistration(id);
+    return registration == null ? 0 : registration.groupIds().length;
   }
 
   public boolean isIncomplete(TransactionId id) {

@@ -503,7 +503,9 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
               : new Result(Errors.INVALID_PRODUCER_EPOCH, null);
       case WRITE_REJECTED ->
           isTransactional
-              ? new Result(Errors.TRANSACTION_ABORTABLE, "The transaction has ended")
+              ? new Result(
+                  Errors.TRANSACTION_ABORTABLE,
+                  "The transaction has ended, or has waited too long for a broker's memory")
               : new Result(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, null);
       case CONFLICT -> COMMITTED_WITHOUT_BATCH;
       case OUT_OF_ORDER_WRITE -> new Result(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, null);

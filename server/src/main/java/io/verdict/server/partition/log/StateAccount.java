@@ -1,5 +1,7 @@
 package io.verdict.server.partition.log;
 
+import io.verdict.server.runtime.MemoryBudget;
+
 /** Counts one replica's {@link PartitionState} against the budgets of its replica set. */
 public final class StateAccount {
   /** A slot of the sparsest {@link SequenceTable}, and the copies that a checkpoint makes. */
@@ -73,16 +75,30 @@ public final class StateAccount {
         && !(kind == WriteKind.IDEMPOTENT && share.sequences.isNearlyExhausted());
   }
 
-  /** The last quarter of the budget lets the open transactions complete their writes. */
-  public boolean admitsTransactionalWrite(boolean opensTransaction) {
-    return !share.transactions.isExhausted()
-        && !(opensTransaction && share.transactions.isNearlyExhausted());
+  /** Returns the fraction of the transaction budget that is in use, which is 1 once it is full. */
+  public double getTransactionUsage() {
+    return computeUsage(share.transactions);
+  }
+
+  /** Returns false if only the node's other budgets can have exhausted the transaction budget. */
+  public boolean holdsManyTransactions() {
+    return share.transactions.getUsedBytes() >= share.transactions.getLimitBytes() / 4;
   }
 
   /** Returns the fraction of the sequence budget that is in use. */
   public double getSequenceUsage() {
-    long usedBytes = share.sequences.getUsedBytes();
-    return (double) usedBytes / Math.max(1, usedBytes + share.sequences.getAvailableBytes());
+    return computeUsage(share.sequences);
+  }
+
+  /** Returns the heap that does not drain, and that a move of this replica takes along. */
+  public long getStoredBytes() {
+    return keyedBytes > 0 ? keyedBytes : sequenceBytes;
+  }
+
+  private static double computeUsage(MemoryBudget budget) {
+    long usedBytes = budget.getUsedBytes();
+    long availableBytes = budget.getAvailableBytes();
+    return availableBytes <= 0 ? 1 : (double) usedBytes / (usedBytes + availableBytes);
   }
 
   public boolean needsProducerExpiration() {

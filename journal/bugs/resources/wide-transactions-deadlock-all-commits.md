@@ -1,0 +1,22 @@
+# Concurrent wide transactions deadlocked, and stopped all commits
+
+- **Found by:** an independent tester of the limits.
+- **Showed:** 64 stock producers each wrote to 2,000 partitions. None ever committed, and checkouts of one record were `UNKNOWN` for 50 s of every 60 s.
+- **Cause:** a transaction's first write to each further partition counted as a new transaction, and was refused from 3/4 of `OPEN_TRANSACTIONS`. Every partial transaction kept its memory until its timeout.
+  A shard's memory for registrations had the same deadlock, which a test then showed.
+- **Fix:** wide transactions stop growing at 3/4 of the budget, and new ones are admitted up to 7/8 (`TransactionAdmission`). A transaction that holds memory and is refused for 5 to 15 s must abort (`MemoryWaits`).
+  Its id determines that timeout, so all nodes choose the same victims without a message. Only a refused write triggers it, so a transaction that Flink has flushed is never aborted. The shards use the same rule.
+- **Result:** in the tester's script, 416 wide transactions committed and 32 aborted in 90 s, and all 1,793 checkouts committed.
+- **Rejected on paper:**
+
+  | Option | Reason |
+  |---|---|
+  | Let open transactions use the whole budget | The deadlock moves to 100%. |
+  | Abort at the first refusal | Nearly all transactions are refused at once, and a failover would abort them too. |
+  | Only the oldest continues | Brokers disagree about ages, and the oldest may itself wait for a Flink checkpoint. |
+  | One timeout for the whole shortage | Each abort ends the shortage briefly, and so restarts that timeout. |
+
+- **Cost:** a transaction that would have got memory after a longer wait now aborts. While the budget is 3/4 full, an event loop counts its open transactions twice a second, unless it receives only checkouts.
+- **Limit:** an event loop knows only its own replicas. A transaction with fewer than 16 there is not wide, and one with none there waits like a new one. A deadlock of only such transactions lasts until their timeouts.
+- **Tests:** `PartitionMemoryTest.wideTransactionsLeaveRoomForOthersAndAbortInsteadOfDeadlocking`, `WideRegistrationTest`.
+  `openTransactionsAtTheLimitCompleteTheirWritesAndFreeTheBudget` now opens 17 transactions instead of 15, because the limit for new ones has moved from 3/4 to 7/8.
