@@ -132,7 +132,7 @@ The joining members of classic groups had a limit per coordinator that was outsi
 - A Kafka request counts as its frame, although its decoded form can be several times larger.
 - A search for a deferred write holds the batch that it finds, which its `LocateWrite` is not charged for.
 - The replicas themselves and the metadata have only the count limits of `docs/limits.md`.
-- A reassignment, or a broker's removal, moves state without asking whether it fits.
+- A move [checks](../bugs/resources/drain-exhausts-heap-of-remaining-brokers.md) the offsets and the sequences separately, and open transactions not at all.
 
 ## The budgets of internal queues
 

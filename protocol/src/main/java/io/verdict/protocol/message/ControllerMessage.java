@@ -126,13 +126,23 @@ public sealed interface ControllerMessage extends Message {
    * @param serving false, with empty lists, if the appointee has long been without a quorum
    * @param voters the latest committed membership
    * @param caughtUpNodeIds the replicas that lack few or no committed entries
+   * @param stateSize null unless serving, and before release 0.5
    */
   record PartitionReport(
       int groupId,
       int leaderEpoch,
       boolean serving,
       List<ReplicaId> voters,
-      List<Integer> caughtUpNodeIds) {}
+      List<Integer> caughtUpNodeIds,
+      @TaggedField(0) @Nullable StateSize stateSize) {}
+
+  /**
+   * The heap that each replica of a partition needs for its consumer offsets or, in any other
+   * topic, for its producers' sequences.
+   *
+   * @param budgetBytes the leader's limit for that state in all of its replicas
+   */
+  record StateSize(long heapBytes, long budgetBytes) {}
 
   /**
    * Tells a broker of its appointments in a metadata entry that is not committed yet, and may never

@@ -420,6 +420,9 @@ final class MetadataLeader {
     try {
       changes = adminValidator.createChanges(request.operation());
       sizeLimit.checkOperation(request.operation(), changes);
+      if (request.operation() instanceof AdminOperation.ReassignPartition reassignment) {
+        reassignmentPlanner.checkReassignment(reassignment);
+      }
     } catch (AdminValidator.Rejection rejection) {
       respondIfStillLeader(queued, rejection.error, rejection.detail);
       return true;

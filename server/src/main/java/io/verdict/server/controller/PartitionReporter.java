@@ -8,16 +8,19 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.PartitionLoads;
 import io.verdict.protocol.message.ControllerMessage.PartitionReport;
 import io.verdict.protocol.message.ControllerMessage.PartitionReports;
+import io.verdict.protocol.message.ControllerMessage.StateSize;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MemoryUse;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,9 @@ public final class PartitionReporter {
   private static final long REPEAT_INTERVAL_NANOS = SECONDS.toNanos(10);
 
   private static final long LOAD_INTERVAL_SECONDS = 2;
+
+  /** A smaller change of a partition's state waits for the repetition of its report. */
+  private static final long MIN_SIZE_CHANGE_BYTES = 256 << 10;
 
   private static final class Appointment {
     PartitionMetadata partition;
@@ -47,11 +53,16 @@ public final class PartitionReporter {
 
   private final LoopContext context;
   private final IntFunction<@Nullable Replica> replicasByGroupId;
+  private final IntToLongFunction stateBytesByGroupId;
   private final long quorumTimeoutNanos;
   private final Map<Integer, Appointment> appointments = new LinkedHashMap<>();
 
   /** Starts reporting; every loop of a broker needs one reporter. */
-  public PartitionReporter(LoopContext context, IntFunction<@Nullable Replica> replicasByGroupId) {
+  public PartitionReporter(
+      LoopContext context,
+      IntFunction<@Nullable Replica> replicasByGroupId,
+      IntToLongFunction stateBytesByGroupId) {
+    this.stateBytesByGroupId = stateBytesByGroupId;
     this.context = context;
     this.replicasByGroupId = replicasByGroupId;
     quorumTimeoutNanos =
@@ -146,7 +157,7 @@ public final class PartitionReporter {
         || !replica.hasQuorum()) {
       return nowNanos - appointment.lastServingNanos > quorumTimeoutNanos
           ? new PartitionReport(
-              partition.groupId(), partition.leaderEpoch(), false, List.of(), List.of())
+              partition.groupId(), partition.leaderEpoch(), false, List.of(), List.of(), null)
           : null;
     }
     appointment.lastServingNanos = nowNanos;
@@ -157,6 +168,25 @@ public final class PartitionReporter {
       }
     }
     return new PartitionReport(
-        partition.groupId(), partition.leaderEpoch(), true, replica.getVoters(), caughtUpNodeIds);
+        partition.groupId(),
+        partition.leaderEpoch(),
+        true,
+        replica.getVoters(),
+        caughtUpNodeIds,
+        measureState(appointment));
+  }
+
+  private StateSize measureState(Appointment appointment) {
+    PartitionMetadata partition = appointment.partition;
+    long heapBytes = stateBytesByGroupId.applyAsLong(partition.groupId());
+    StateSize sent = appointment.sentReport == null ? null : appointment.sentReport.stateSize();
+    if (sent != null && Math.abs(heapBytes - sent.heapBytes()) < MIN_SIZE_CHANGE_BYTES) {
+      return sent;
+    }
+    MemoryUse use =
+        BrokerCapacity.holdsOffsets(context.cluster().getMetadata(), partition)
+            ? MemoryUse.CONSUMER_OFFSETS
+            : MemoryUse.SEQUENCES;
+    return new StateSize(heapBytes, context.getBudget(use).getLimitBytes());
   }
 }

@@ -1,6 +1,7 @@
 package io.verdict.server.controller;
 
 import io.verdict.protocol.message.ControllerMessage.PartitionReport;
+import io.verdict.protocol.message.ControllerMessage.StateSize;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.Clock;
@@ -61,6 +62,12 @@ final class PartitionStates {
   @Nullable PartitionReport getCurrentReport(PartitionMetadata partition) {
     PartitionReport report = getState(partition).lastReport;
     return report != null && report.leaderEpoch() == partition.leaderEpoch() ? report : null;
+  }
+
+  /** Returns the last reported size, which outlives its leader. */
+  @Nullable StateSize getStateSize(PartitionMetadata partition) {
+    PartitionReport report = getState(partition).lastServingReport;
+    return report == null ? null : report.stateSize();
   }
 
   boolean isServing(PartitionMetadata partition) {

@@ -1,7 +1,11 @@
 package io.verdict.server.controller;
 
+import static java.util.Objects.requireNonNull;
+
+import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.ControllerMessage.PartitionReport;
+import io.verdict.protocol.metadata.AdminOperation.ReassignPartition;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.MetadataDelta.Change;
@@ -9,9 +13,11 @@ import io.verdict.protocol.metadata.MetadataDelta.SetAddingReplicas;
 import io.verdict.protocol.metadata.MetadataDelta.SetRebalancing;
 import io.verdict.protocol.metadata.PartitionChanges;
 import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.server.controller.AdminValidator.Rejection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +33,7 @@ final class ReassignmentPlanner {
   private final BrokerLiveness liveness;
   private final PartitionStates states;
   private final int maxConcurrentCount;
+  private @Nullable String loggedRefusal;
 
   ReassignmentPlanner(
       ClusterMetadata metadata,
@@ -100,8 +107,25 @@ final class ReassignmentPlanner {
             partition.targetNodeIds());
   }
 
+  /** Refuses a valid reassignment whose state does not fit its new brokers. */
+  void checkReassignment(ReassignPartition request) throws Rejection {
+    int groupId =
+        requireNonNull(metadata.getTopic(request.name())).groupIds()[request.partitionIndex()];
+    BrokerCapacity capacity = measureCapacity();
+    for (int nodeId : request.targetNodeIds()) {
+      if (!capacity.admitsReplica(requireNonNull(metadata.getPartition(groupId)), nodeId)) {
+        throw new Rejection(ErrorCode.LIMIT_EXCEEDED, requireNonNull(capacity.getLastRefusal()));
+      }
+    }
+  }
+
+  private BrokerCapacity measureCapacity() {
+    return new BrokerCapacity(metadata, states::getStateSize);
+  }
+
   private List<Change> planDrain(int availableCount) {
-    ReplicaLayout layout = new ReplicaLayout(metadata, liveness::isDiskImpaired);
+    BrokerCapacity capacity = measureCapacity();
+    ReplicaLayout layout = new ReplicaLayout(metadata, liveness::isDiskImpaired, capacity);
     PartitionChanges changes = new PartitionChanges();
     int startedCount = 0;
     for (PartitionMetadata partition : metadata.getPartitions()) {
@@ -109,19 +133,23 @@ final class ReassignmentPlanner {
       // redirected.
       boolean mayStart = startedCount < availableCount && states.isServing(partition);
       if (partition.isReassigning() || mayStart) {
-        int[] targetNodeIds =
-            layout.replaceDrainingBrokers(partition.targetNodeIds(), partition.replicaNodeIds());
+        int[] targetNodeIds = layout.replaceDrainingBrokers(partition);
         if (!Arrays.equals(targetNodeIds, partition.targetNodeIds())) {
           setTargets(changes, partition, targetNodeIds);
           startedCount++;
         }
       }
     }
+    String refusal = capacity.getLastRefusal();
+    if (startedCount == 0 && refusal != null && !refusal.equals(loggedRefusal)) {
+      LOG.warn("A drain waits for another broker or larger heaps: {}", refusal);
+      loggedRefusal = refusal;
+    }
     return changes.toChanges();
   }
 
   private List<Change> planRebalance() {
-    ReplicaLayout layout = new ReplicaLayout(metadata, liveness::isDiskImpaired);
+    ReplicaLayout layout = new ReplicaLayout(metadata, liveness::isDiskImpaired, measureCapacity());
     List<ReplicaLayout.Move> moves = layout.planRackMoves(maxConcurrentCount);
     if (moves.isEmpty()) {
       moves = layout.planBalancingMoves(maxConcurrentCount);

@@ -26,6 +26,7 @@ final class ReplicaLayout {
 
   private final ClusterMetadata metadata;
   private final RackSpread racks;
+  private final BrokerCapacity capacity;
   private final List<BrokerMetadata> destinations;
   private final Int2IntCounterMap replicaCounts = new Int2IntCounterMap(0);
 
@@ -33,7 +34,8 @@ final class ReplicaLayout {
   private final Map<Integer, Int2IntCounterMap> sharedCounts = new HashMap<>();
 
   /** {@code isDiskImpaired} accepts the ids of the brokers that could not copy a replica now. */
-  ReplicaLayout(ClusterMetadata metadata, IntPredicate isDiskImpaired) {
+  ReplicaLayout(ClusterMetadata metadata, IntPredicate isDiskImpaired, BrokerCapacity capacity) {
+    this.capacity = capacity;
     this.metadata = metadata;
     racks = new RackSpread(metadata);
     destinations =
@@ -45,21 +47,22 @@ final class ReplicaLayout {
   }
 
   /**
-   * Returns {@code nodeIds} with each draining broker replaced, if there is a broker to take over.
-   * A full broker can, if it is among {@code currentNodeIds}, which have a replica already.
+   * Returns the partition's targets with each draining broker replaced, if there is a broker to
+   * take over. A full broker can, if it has a replica already.
    */
-  int[] replaceDrainingBrokers(int[] nodeIds, int... currentNodeIds) {
-    int[] targetNodeIds = nodeIds;
-    for (int index = 0; index < nodeIds.length; index++) {
-      if (getBroker(nodeIds[index]).draining()) {
-        targetNodeIds = replaceReplica(targetNodeIds, index, currentNodeIds);
+  int[] replaceDrainingBrokers(PartitionMetadata partition) {
+    int[] targetNodeIds = partition.targetNodeIds();
+    for (int index = 0; index < targetNodeIds.length; index++) {
+      if (getBroker(targetNodeIds[index]).draining()) {
+        targetNodeIds = replaceReplica(partition, targetNodeIds, index);
       }
     }
+    capacity.recordMove(partition, targetNodeIds);
     return targetNodeIds;
   }
 
   /** Waits for a broker that is down if only that one keeps the replicas on as many racks. */
-  private int[] replaceReplica(int[] nodeIds, int index, int[] currentNodeIds) {
+  private int[] replaceReplica(PartitionMetadata partition, int[] nodeIds, int index) {
     List<BrokerMetadata> remaining =
         metadata.getBrokers().stream().filter(broker -> !broker.draining()).toList();
     long minRackCount =
@@ -70,10 +73,11 @@ final class ReplicaLayout {
         remaining.stream()
             .filter(
                 broker ->
-                    broker.acceptsReplicas() && NodeIds.contains(currentNodeIds, broker.nodeId()))
+                    broker.acceptsReplicas()
+                        && NodeIds.contains(partition.replicaNodeIds(), broker.nodeId()))
             .toList();
     Optional<int[]> best =
-        Stream.of(destinations, currentBrokers)
+        Stream.of(listDestinations(partition), currentBrokers)
             .flatMap(brokers -> findReplacement(nodeIds, index, brokers).stream())
             .filter(candidate -> racks.countRacks(candidate) >= minRackCount)
             .findFirst();
@@ -89,18 +93,25 @@ final class ReplicaLayout {
       if (moves.size() < maxCount && racks.usesTooFewRacks(partition)) {
         // Of two replicas on one rack, one is not the preferred leader.
         IntStream.range(1, nodeIds.length)
-            .mapToObj(index -> findReplacement(nodeIds, index, destinations))
+            .mapToObj(index -> findReplacement(nodeIds, index, listDestinations(partition)))
             .flatMap(Optional::stream)
             .filter(candidate -> racks.countRacks(candidate) > racks.countRacks(nodeIds))
             .findFirst()
             .ifPresent(
                 candidate -> {
                   recordMove(nodeIds, candidate);
+                  capacity.recordMove(partition, candidate);
                   moves.add(new Move(partition, candidate));
                 });
       }
     }
     return moves;
+  }
+
+  private List<BrokerMetadata> listDestinations(PartitionMetadata partition) {
+    return destinations.stream()
+        .filter(broker -> capacity.admitsReplica(partition, broker.nodeId()))
+        .toList();
   }
 
   private Optional<int[]> findReplacement(int[] nodeIds, int index, List<BrokerMetadata> brokers) {
@@ -133,6 +144,7 @@ final class ReplicaLayout {
       }
       movable.remove(move.get().partition);
       recordMove(move.get().partition.targetNodeIds(), move.get().targetNodeIds);
+      capacity.recordMove(move.get().partition, move.get().targetNodeIds);
       moves.add(move.get());
     }
     return moves;
@@ -158,7 +170,8 @@ final class ReplicaLayout {
         long cost = ((long) countNewPeers(targetNodeIds, index) << 32) - sourceLoad;
         if (cost < bestCost
             && !exceedsPeerLimit(targetNodeIds, index)
-            && racks.countRacks(targetNodeIds) >= racks.countRacks(nodeIds)) {
+            && racks.countRacks(targetNodeIds) >= racks.countRacks(nodeIds)
+            && capacity.admitsReplica(partition, destinationId)) {
           best = new Move(partition, targetNodeIds);
           bestCost = cost;
         }

@@ -380,7 +380,7 @@ public final class Node {
     BrokerRegistration registration = null;
     if (config.roles().contains(Role.BROKER)) {
       broker = brokerNode.startBroker(context, raft);
-      new PartitionReporter(context, raft::getReplica);
+      new PartitionReporter(context, raft::getReplica, broker::getStoredBytes);
       new ServiceReporter(context, raft.getPeerMonitor(), logStore);
       if (loopIndex == 0) {
         registration =

@@ -1,7 +1,5 @@
 package io.verdict.server.partition;
 
-import io.verdict.server.partition.log.StateAccount;
-import io.verdict.server.partition.write.TransactionAdmission;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
@@ -30,6 +28,7 @@ import io.verdict.runtime.Worker;
 import io.verdict.server.partition.compaction.CompactionQueue;
 import io.verdict.server.partition.deferral.DeferralScheduler;
 import io.verdict.server.partition.log.ReplicaSetBudgets;
+import io.verdict.server.partition.log.StateAccount;
 import io.verdict.server.partition.producer.ProducerRegistry;
 import io.verdict.server.partition.read.MarkerReader;
 import io.verdict.server.partition.read.SearchQueue;
@@ -40,6 +39,7 @@ import io.verdict.server.partition.transaction.TimeoutSuspender;
 import io.verdict.server.partition.transaction.TransactionMonitor;
 import io.verdict.server.partition.transaction.VoteSender;
 import io.verdict.server.partition.write.SequenceClock;
+import io.verdict.server.partition.write.TransactionAdmission;
 import io.verdict.server.partition.write.WriteHandler;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.ReplicaHost;

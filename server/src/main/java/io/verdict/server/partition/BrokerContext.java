@@ -1,6 +1,5 @@
 package io.verdict.server.partition;
 
-import io.verdict.server.partition.write.TransactionAdmission;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicConfig;
@@ -14,6 +13,7 @@ import io.verdict.server.partition.producer.ProducerRegistry;
 import io.verdict.server.partition.read.SearchQueue;
 import io.verdict.server.partition.transaction.TransactionMonitor;
 import io.verdict.server.partition.write.SequenceClock;
+import io.verdict.server.partition.write.TransactionAdmission;
 import io.verdict.server.runtime.BackgroundQueue;
 import io.verdict.server.runtime.LoopBudget;
 import java.util.function.Consumer;

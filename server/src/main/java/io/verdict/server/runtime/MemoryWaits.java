@@ -10,8 +10,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Breaks deadlocks among transactions that hold a part of a full budget and need more of it. Each
- * has its own timeout, so the first aborts free the memory for the others. That timeout depends only
- * on its id, so all nodes choose the same ones. See
+ * has its own timeout, so the first aborts free the memory for the others. That timeout depends
+ * only on its id, so all nodes choose the same ones. See
  * journal/bugs/resources/wide-transactions-deadlock-all-commits.md.
  */
 public final class MemoryWaits {

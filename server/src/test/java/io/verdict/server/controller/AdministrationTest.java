@@ -19,8 +19,10 @@ import io.verdict.protocol.metadata.AdminOperation.GrowTopic;
 import io.verdict.protocol.metadata.AdminOperation.ReassignPartition;
 import io.verdict.protocol.metadata.AdminOperation.Rebalance;
 import io.verdict.protocol.metadata.AdminOperation.UnregisterBroker;
+import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.server.runtime.MemoryConfig;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -242,5 +244,40 @@ class AdministrationTest {
       assertThat(cluster.countReplicas(nodeId)).isEqualTo(9);
       assertThat(cluster.countLeaderships(nodeId)).isBetween(2L, 4L);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {OffsetsTopic.NAME, "orders"})
+  void movesWaitUntilTheirStateFitsTheDestination(String topic) {
+    ControllerCluster cluster = new ControllerCluster(1, 6);
+    cluster.performOperation(new CreateTopic(topic, 8, 3, Map.of()));
+    cluster.runUntil(cluster::areAllPartitionsServing);
+    int divisor = topic.equals(OffsetsTopic.NAME) ? 3 : 4;
+    // Four replicas fill each broker's budget.
+    reportStateBytes(cluster, MemoryConfig.DEFAULT.heapBytes() / divisor / 4);
+
+    cluster.performOperation(new DrainBroker(FIRST_BROKER_ID, true));
+    cluster.simulator.runFor(ofSeconds(20));
+
+    int peerId = FIRST_BROKER_ID + 3;
+    assertThat(cluster.countReplicas(peerId)).isEqualTo(topic.equals(OffsetsTopic.NAME) ? 5 : 4);
+    PartitionMetadata waiting =
+        cluster.getMetadata().getPartitions().stream()
+            .filter(partition -> NodeIds.contains(partition.targetNodeIds(), FIRST_BROKER_ID))
+            .findFirst()
+            .orElseThrow();
+    assertRejected(
+        cluster,
+        new ReassignPartition(topic, waiting.partitionIndex(), new int[] {peerId}),
+        ErrorCode.LIMIT_EXCEEDED,
+        "Broker 13 would exceed its limit on the heap");
+
+    reportStateBytes(cluster, 1_000);
+    cluster.runUntil(() -> cluster.countReplicas(FIRST_BROKER_ID) == 0);
+  }
+
+  private static void reportStateBytes(ControllerCluster cluster, long stateBytes) {
+    cluster.listNodeIds().forEach(nodeId -> cluster.getNode(nodeId).stateBytes = stateBytes);
+    cluster.simulator.runFor(ofSeconds(1));
   }
 }

@@ -69,6 +69,9 @@ final class ControllerCluster {
 
   /** One run of a node. */
   static final class Node {
+    /** The heap that it reports for each partition that it leads. */
+    long stateBytes;
+
     SimulatedProcess process;
     final RaftHost[] hosts = new RaftHost[LOOP_COUNT];
     final MessageDispatcher[] dispatchers = new MessageDispatcher[LOOP_COUNT];
@@ -196,7 +199,7 @@ final class ControllerCluster {
       new BrokerNode(
               context.loopCount(), BrokerConfig.DEFAULT, context.memory(), name -> task -> {})
           .startBroker(context, host);
-      new PartitionReporter(context, host::getReplica);
+      new PartitionReporter(context, host::getReplica, groupId -> node.stateBytes);
       context.load().startSampling();
       new ServiceReporter(context, host.getPeerMonitor(), store);
       if (loopIndex == 0) {

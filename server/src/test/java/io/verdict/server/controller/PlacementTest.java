@@ -165,7 +165,7 @@ class PlacementTest {
     int moveCount = 0;
     List<ReplicaLayout.Move> moves;
     do {
-      ReplicaLayout layout = new ReplicaLayout(image, nodeId -> false);
+      ReplicaLayout layout = createLayout();
       moves = layout.planBalancingMoves(4);
       moveCount += moves.size();
       moves = moves.isEmpty() ? layout.planPreferredLeaderSwaps() : moves;
@@ -194,13 +194,11 @@ class PlacementTest {
     addBrokers(6, 3);
     performOperation(new DrainBroker(2, true));
     setAlive(false, 5);
-    assertThat(
-            new ReplicaLayout(image, nodeId -> false).replaceDrainingBrokers(new int[] {0, 1, 2}))
+    assertThat(createLayout().replaceDrainingBrokers(createPartition(0, 1, 2)))
         .containsExactly(0, 1, 2);
 
     performOperation(new DrainBroker(5, true));
-    assertThat(
-            new ReplicaLayout(image, nodeId -> false).replaceDrainingBrokers(new int[] {0, 1, 2}))
+    assertThat(createLayout().replaceDrainingBrokers(createPartition(0, 1, 2)))
         .doesNotContain(2, 5);
   }
 
@@ -212,9 +210,17 @@ class PlacementTest {
     assertThat(image.getPartitions()).allMatch(new RackSpread(image)::usesTooFewRacks);
     setAlive(true, 1, 2, 4, 5, 7, 8);
 
-    completeMoves(new ReplicaLayout(image, nodeId -> false).planRackMoves(6));
+    completeMoves(createLayout().planRackMoves(6));
 
     assertRacksAreDistinct(3);
+  }
+
+  private ReplicaLayout createLayout() {
+    return new ReplicaLayout(image, nodeId -> false, new BrokerCapacity(image, partition -> null));
+  }
+
+  private static PartitionMetadata createPartition(int... nodeIds) {
+    return new PartitionMetadata(0, new UUID(0, 0), 0, nodeIds, nodeIds, List.of(), 0, 0, 0);
   }
 
   private void setAlive(boolean alive, int... nodeIds) {
@@ -238,13 +244,12 @@ class PlacementTest {
     addBrokers(60, 3);
     createTopics(2_000);
     performOperation(new DrainBroker(7, true));
-    ReplicaLayout layout = new ReplicaLayout(image, nodeId -> false);
+    ReplicaLayout layout = createLayout();
     completeMoves(
         image.getPartitions().stream()
             .map(
                 partition ->
-                    new ReplicaLayout.Move(
-                        partition, layout.replaceDrainingBrokers(partition.targetNodeIds())))
+                    new ReplicaLayout.Move(partition, layout.replaceDrainingBrokers(partition)))
             .toList());
     assertThat(listReplicaSets(7)).isEmpty();
     assertRacksAreDistinct(3);

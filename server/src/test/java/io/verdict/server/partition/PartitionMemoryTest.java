@@ -1,7 +1,5 @@
 package io.verdict.server.partition;
 
-import io.verdict.protocol.transaction.TransactionId;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.ErrorCode;
@@ -9,6 +7,7 @@ import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.BrokerMessage.WriteResponse;
 import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.log.StateAccount;
 import io.verdict.server.partition.producer.ProducerEpoch;
 import io.verdict.server.runtime.MemoryUse;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Whatever producers send, a broker refuses the excess of its budgets, and frees them later. */

@@ -1,6 +1,5 @@
 package io.verdict.server.coordinator.decision;
 
-import io.verdict.server.runtime.MemoryWaits;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
 import io.verdict.protocol.transaction.AbortReason;
@@ -16,6 +15,7 @@ import io.verdict.server.coordinator.state.TransactionRegistry;
 import io.verdict.server.coordinator.store.RequestBudgets;
 import io.verdict.server.coordinator.store.ShardStore;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MemoryWaits;
 import io.verdict.server.security.Authorizer;
 import java.io.IOException;
 import java.util.Optional;

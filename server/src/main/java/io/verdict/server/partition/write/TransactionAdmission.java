@@ -56,7 +56,9 @@ public final class TransactionAdmission {
     TransactionId id = request.transactionId();
     Object2IntHashMap<TransactionId> counts = getReplicaCounts();
     int replicaCount = counts.getValue(id);
-    if (replicaCount == 0 ? usage <= MAX_NEW_USAGE : replicaCount < WIDE_REPLICA_COUNT && usage < 1) {
+    if (replicaCount == 0
+        ? usage <= MAX_NEW_USAGE
+        : replicaCount < WIDE_REPLICA_COUNT && usage < 1) {
       counts.put(id, replicaCount + 1);
       return ErrorCode.NONE;
     }

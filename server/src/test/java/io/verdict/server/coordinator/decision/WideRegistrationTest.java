@@ -1,16 +1,15 @@
 package io.verdict.server.coordinator.decision;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeEach;
+
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.log.GroupIds;
-import io.verdict.protocol.message.Message;
-import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.message.CoordinatorMessage.RegisterTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.RegistrationResult;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.RaftMessage;
 import io.verdict.server.coordinator.CoordinatorFixture;
 import io.verdict.server.coordinator.SimulatedControllers.ClientHost;
 import io.verdict.server.wal.StorageConfig;
@@ -19,6 +18,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Stock transactions on many partitions neither exceed a message nor deadlock a shard. */
 class WideRegistrationTest extends CoordinatorFixture {
