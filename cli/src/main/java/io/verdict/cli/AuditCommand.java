@@ -74,6 +74,7 @@ final class AuditCommand implements Callable<Integer> {
               new RecoveryAudit.ClusterSource(new ToolRequests(admin)),
               cluster.clusterId(),
               cluster.shardLeaders().size(),
+              RecoveryAudit.MAX_CANDIDATE_COUNT,
               report)
           .auditPartitions(report.listRecoveredLeaders());
       report.addLeaderlessPartitions(replicas);

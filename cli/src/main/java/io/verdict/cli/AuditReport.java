@@ -1,5 +1,7 @@
 package io.verdict.cli;
 
+import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashSet;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import io.verdict.protocol.ErrorCode;
@@ -11,7 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** The counts of an audit, and its first {@link #MAX_LISTED_COUNT} findings. Thread-safe. */
+/**
+ * The findings of an audit. It lists every transaction that needs reconciling after a loss, and the
+ * first {@link #MAX_LISTED_COUNT} of each other kind. Thread-safe.
+ */
 @JsonAutoDetect(fieldVisibility = Visibility.ANY)
 final class AuditReport {
   static final int MAX_LISTED_COUNT = 1_000;
@@ -26,7 +31,7 @@ final class AuditReport {
   private long unverifiedPartitionCount;
   private int hiddenPartitionCount;
   private final List<Disagreement> disagreements = new ArrayList<>();
-  private final List<LostCommit> lostCommits = new ArrayList<>();
+  private final Set<LostCommit> lostCommits = new LinkedHashSet<>();
   private final List<InterruptedCommit> interruptedCommits = new ArrayList<>();
   private final List<LostOutcome> lostOutcomes = new ArrayList<>();
   private final transient Map<String, State> lostMarkersByHandle = new HashMap<>();
@@ -59,10 +64,14 @@ final class AuditReport {
   record Disagreement(
       Replica replica, long logIndex, String handle, State marker, String decision) {}
 
-  /** A commit that names a partition in which a recovery has lost all of its records. */
-  record LostCommit(String topic, int partition, String handle, String commitTime) {}
+  /**
+   * A commit that names a partition in which a recovery has lost all of its records.
+   *
+   * @param commitTime null for a commit whose deferred records the recovery dropped
+   */
+  record LostCommit(String topic, int partition, String handle, @Nullable String commitTime) {}
 
-  /** A commit that had no marker at a recovery, so its later batches may be lost. */
+  /** A commit that had no marker at a recovery, so its later batches or its deferral may be lost. */
   record InterruptedCommit(String topic, int partition, String handle) {}
 
   /** The first marker found of a transaction whose outcome the state log has lost. */
@@ -79,32 +88,31 @@ final class AuditReport {
   }
 
   synchronized void addDisagreement(Disagreement disagreement) {
-    if (disagreementCount++ < MAX_LISTED_COUNT) {
+    disagreementCount++;
+    if (disagreements.size() < MAX_LISTED_COUNT) {
       disagreements.add(disagreement);
     }
   }
 
   /** It counts as a disagreement too. */
   synchronized void addLostCommit(LostCommit lost) {
-    disagreementCount++;
-    if (lostCommitCount++ < MAX_LISTED_COUNT) {
-      lostCommits.add(lost);
+    if (lostCommits.add(lost)) {
+      disagreementCount++;
+      lostCommitCount++;
     }
   }
 
   synchronized void addInterruptedCommit(InterruptedCommit interrupted) {
-    if (interruptedCommitCount++ < MAX_LISTED_COUNT) {
-      interruptedCommits.add(interrupted);
-    }
+    interruptedCommitCount++;
+    interruptedCommits.add(interrupted);
   }
 
   /** Without a decision, the markers of a transaction can still be compared with each other. */
   synchronized void addLostOutcome(LostOutcome lost) {
     boolean hasMarker = lost.marker() != State.OPEN;
     if (hasMarker && lostMarkersByHandle.putIfAbsent(lost.handle(), lost.marker()) == null) {
-      if (lostOutcomeCount++ < MAX_LISTED_COUNT) {
-        lostOutcomes.add(lost);
-      }
+      lostOutcomeCount++;
+      lostOutcomes.add(lost);
     } else if (lostMarkersByHandle.get(lost.handle()) != lost.marker()) {
       addDisagreement(
           new Disagreement(
@@ -176,12 +184,12 @@ final class AuditReport {
     }
     for (LostCommit lost : lostCommits) {
       text.append(
-          "%s partition %d: %s committed at %s, but a recovery lost its records there\n"
-              .formatted(lost.topic(), lost.partition(), lost.handle(), lost.commitTime()));
+          "%s partition %d: %s committed%s, but a recovery lost its records there\n"
+              .formatted(lost.topic(), lost.partition(), lost.handle(), lost.commitTime() == null ? "" : " at " + lost.commitTime()));
     }
     for (InterruptedCommit commit : interruptedCommits) {
       text.append(
-          "%s partition %d: %s was open at a recovery and is COMMITTED, so it may lack its last records there\n"
+          "%s partition %d: %s was open at a recovery and is COMMITTED, so it may lack its last records there, or have them at earlier offsets than it reported\n"
               .formatted(commit.topic(), commit.partition(), commit.handle()));
     }
     for (LostOutcome lost : lostOutcomes) {

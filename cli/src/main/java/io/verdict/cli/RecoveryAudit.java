@@ -1,5 +1,9 @@
 package io.verdict.cli;
 
+import static java.util.Objects.requireNonNull;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Iterables;
+import java.util.Collection;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -34,10 +38,8 @@ import org.jspecify.annotations.Nullable;
  * or the write of an earlier commit of the same shard, which precedes every later commit's marker.
  */
 final class RecoveryAudit {
-  /** Bounds the heap. The lost commits are among the first ones after the surviving log's end. */
-  private static final int MAX_CANDIDATE_COUNT = 1_000_000;
-
-  private static final int MIN_CANDIDATES_PER_SEARCH = 100;
+  /** Bounds the heap of a round. Each further round reads the logs again. */
+  static final int MAX_CANDIDATE_COUNT = 1_000_000;
 
   /** The reads of {@link ToolRequests}. */
   interface LogSource {
@@ -66,40 +68,79 @@ final class RecoveryAudit {
     }
   }
 
-  /**
-   * The commits of one shard that one recovery of a partition may have lost.
-   *
-   * @param predecessor the last commit whose write and marker precede the recovery, if any
-   */
-  private record Search(
-      int shard, @Nullable TransactionId predecessor, List<CommitSummary> candidates) {}
+  /** The commits of one shard that one recovery of a partition may have lost. */
+  private static final class Search {
+    final int shard;
+    final long recoveryIndex;
+
+    /** The commits that the current round looks for in the partition. */
+    final List<CommitSummary> candidates = new ArrayList<>();
+
+    /**
+     * The commit after which the candidates start, if any. At first, it is the last one whose write
+     * and marker precede the recovery.
+     */
+    @Nullable TransactionId predecessor;
+
+    /** Whether retention cannot have deleted the records of a candidate. */
+    boolean isOrderProven;
+
+    boolean hasFurtherCommits = true;
+
+    Search(int shard, long recoveryIndex, @Nullable TransactionId predecessor, boolean isLogWhole) {
+      this.shard = shard;
+      this.recoveryIndex = recoveryIndex;
+      this.predecessor = predecessor;
+      this.isOrderProven = isLogWhole;
+    }
+  }
 
   private final LogSource source;
   private final UUID clusterId;
   private final int shardCount;
   private final AuditReport report;
-  private final ListMultimap<Integer, Search> searchesByGroupId = ArrayListMultimap.create();
+  private final int maxCandidateCount;
 
-  RecoveryAudit(LogSource source, UUID clusterId, int shardCount, AuditReport report) {
+  RecoveryAudit(
+      LogSource source, UUID clusterId, int shardCount, int maxCandidateCount, AuditReport report) {
     this.source = source;
     this.clusterId = clusterId;
     this.shardCount = shardCount;
+    this.maxCandidateCount = maxCandidateCount;
     this.report = report;
   }
 
-  /** Reads the shards before the partitions, which then hold every write that was not lost. */
+  /** Returns whether a recovery wrote this abort marker, which says nothing of the outcome. */
+  static boolean isDroppingMarker(PartitionEvent event, Set<Long> recoveryIndexes) {
+    return event.state() == State.ABORTED && recoveryIndexes.contains(event.logIndex() - 1);
+  }
+
+  /**
+   * Each round reads the shards before the partitions, which then hold every write that was not
+   * lost.
+   */
   void auditPartitions(List<AuditReport.Replica> recoveredLeaders) {
-    Map<AuditReport.Replica, Long> firstIndexes = new LinkedHashMap<>();
+    List<SearchPlanner> partitions = new ArrayList<>();
     for (AuditReport.Replica leader : recoveredLeaders) {
       SearchPlanner planner = new SearchPlanner(leader);
       if (readPartition(leader, 0, planner::addPage)) {
-        firstIndexes.put(leader, planner.firstIndex);
+        selectCommitted(planner.droppedIds).forEach(id -> reportLostCommit(leader, id, null));
+        partitions.add(planner);
       }
     }
-    for (int shard = 0; shard < shardCount && !firstIndexes.isEmpty(); shard++) {
-      collectCandidates(shard);
+    while (true) {
+      partitions.removeIf(partition -> partition.searchesByGroupId.isEmpty());
+      if (partitions.isEmpty()) {
+        return;
+      }
+      ListMultimap<Integer, Search> searchesByGroupId = ArrayListMultimap.create();
+      partitions.forEach(partition -> searchesByGroupId.putAll(partition.searchesByGroupId));
+      int maxCount = Math.max(1, maxCandidateCount / searchesByGroupId.size());
+      for (int shard = 0; shard < shardCount; shard++) {
+        collectCandidates(shard, searchesByGroupId, maxCount);
+      }
+      partitions.forEach(this::reportLostCommits);
     }
-    firstIndexes.forEach(this::reportLostCommits);
   }
 
   /**
@@ -127,74 +168,103 @@ final class RecoveryAudit {
     }
   }
 
-  private void collectCandidates(int shard) {
-    int maxCount =
-        Math.max(MIN_CANDIDATES_PER_SEARCH, MAX_CANDIDATE_COUNT / (searchesByGroupId.size() + 1));
+  private void collectCandidates(
+      int shard, ListMultimap<Integer, Search> searchesByGroupId, int maxCount) {
     ListMultimap<TransactionId, Search> searchesByPredecessor = ArrayListMultimap.create();
-    searchesByGroupId.values().stream()
-        .filter(search -> search.predecessor() != null)
-        .forEach(search -> searchesByPredecessor.put(search.predecessor(), search));
-    long lastIndex = Long.MAX_VALUE;
+    for (Search search : searchesByGroupId.values()) {
+      if (search.shard == shard) {
+        search.hasFurtherCommits = false;
+        searchesByPredecessor.put(search.predecessor, search);
+      }
+    }
+    long lastIndex = searchesByPredecessor.isEmpty() ? -1 : Long.MAX_VALUE;
     for (long index = 0; index <= lastIndex; ) {
       CommitPage page = source.readCommits(shard, index);
       for (CommitSummary commit : page.commits()) {
         for (int groupId : commit.groupIds()) {
           for (Search search : searchesByGroupId.get(groupId)) {
-            if (search.shard() == shard && search.candidates().size() < maxCount) {
-              search.candidates().add(commit);
+            if (search.shard == shard) {
+              search.hasFurtherCommits = search.candidates.size() >= maxCount;
+              if (!search.hasFurtherCommits) {
+                search.candidates.add(commit);
+              }
             }
           }
         }
         // If the shard no longer retains a predecessor, all of its commits are later ones.
-        searchesByPredecessor
-            .get(commit.transactionId())
-            .forEach(search -> search.candidates().clear());
+        for (Search search : searchesByPredecessor.get(commit.transactionId())) {
+          search.candidates.clear();
+          search.hasFurtherCommits = false;
+          search.isOrderProven = true;
+        }
       }
       lastIndex = Math.min(lastIndex, page.appliedIndex());
       index = page.nextIndex();
     }
   }
 
-  private void reportLostCommits(AuditReport.Replica leader, long firstIndex) {
+  /** Ends a round, and keeps only the searches that need another. */
+  private void reportLostCommits(SearchPlanner partition) {
+    Collection<Search> searches = partition.searchesByGroupId.values();
+    searches.removeIf(search -> !search.isOrderProven && isPredecessorLost(search));
     Map<TransactionId, CommitSummary> missing = new LinkedHashMap<>();
-    for (Search search : searchesByGroupId.get(leader.groupId())) {
-      TransactionId predecessor = search.predecessor();
-      // A predecessor that the state log has lost proves no order.
-      if (predecessor == null || !selectCommitted(search.shard(), List.of(predecessor)).isEmpty()) {
-        search.candidates().forEach(commit -> missing.put(commit.transactionId(), commit));
+    ListMultimap<TransactionId, Search> searchesByLastCandidate = ArrayListMultimap.create();
+    for (Search search : searches) {
+      search.candidates.forEach(commit -> missing.put(commit.transactionId(), commit));
+      if (search.hasFurtherCommits) {
+        search.predecessor = requireNonNull(Iterables.getLast(search.candidates)).transactionId();
+        search.isOrderProven = true;
+        searchesByLastCandidate.put(search.predecessor, search);
       }
+      search.candidates.clear();
     }
+    Consumer<PartitionEvent> visitEvent =
+        event -> {
+          if (missing.remove(event.transactionId()) != null) {
+            // No commit that a recovery lost follows one that began to write after it.
+            searchesByLastCandidate
+                .get(event.transactionId())
+                .forEach(
+                    search -> search.hasFurtherCommits = event.logIndex() < search.recoveryIndex);
+          }
+        };
     if (!readPartition(
-        leader,
-        firstIndex,
-        page -> page.events().forEach(event -> missing.remove(event.transactionId())))) {
+        partition.leader, partition.firstIndex, page -> page.events().forEach(visitEvent))) {
+      searches.clear();
       return;
     }
-    for (int shard = 0; shard < shardCount; shard++) {
-      Set<TransactionId> committed = selectCommitted(shard, List.copyOf(missing.keySet()));
-      for (CommitSummary commit : missing.values()) {
-        if (committed.contains(commit.transactionId())) {
-          report.addLostCommit(
-              new AuditReport.LostCommit(
-                  leader.topic(),
-                  leader.partition(),
-                  formatHandle(commit.transactionId()),
-                  Instant.ofEpochMilli(commit.wallClockMillis()).toString()));
-        }
-      }
+    for (TransactionId id : selectCommitted(missing.keySet())) {
+      long commitMillis = requireNonNull(missing.get(id)).wallClockMillis();
+      reportLostCommit(partition.leader, id, Instant.ofEpochMilli(commitMillis).toString());
     }
+    searches.removeIf(search -> !search.hasFurtherCommits);
   }
 
-  /** Returns those of {@code ids} that belong to {@code shard}, and whose handles get COMMITTED. */
-  private Set<TransactionId> selectCommitted(int shard, List<TransactionId> ids) {
-    Set<TransactionId> committed = new HashSet<>();
-    List<TransactionId> shardIds = ids.stream().filter(id -> id.shard() == shard).toList();
-    for (var batch : Lists.partition(shardIds, ReadDecisions.MAX_TRANSACTION_COUNT)) {
-      DecisionStates response = source.readDecisions(shard, batch);
-      for (int index = 0; index < batch.size(); index++) {
-        if (response.states().get(index) == State.COMMITTED
-            && !response.lostIndexes().contains(index)) {
-          committed.add(batch.get(index));
+  /** A predecessor that the state log has lost, and not only deleted, proves no order. */
+  private boolean isPredecessorLost(Search search) {
+    DecisionStates response =
+        source.readDecisions(search.shard, List.of(requireNonNull(search.predecessor)));
+    return response.states().get(0) != State.COMMITTED || !response.lostIndexes().isEmpty();
+  }
+
+  private void reportLostCommit(
+      AuditReport.Replica leader, TransactionId id, @Nullable String commitTime) {
+    report.addLostCommit(
+        new AuditReport.LostCommit(
+            leader.topic(), leader.partition(), formatHandle(id), commitTime));
+  }
+
+  /** Returns those of {@code ids} that partitions deliver, even if their handles get no outcome. */
+  private List<TransactionId> selectCommitted(Collection<TransactionId> ids) {
+    List<TransactionId> committed = new ArrayList<>();
+    var idsByShard = Multimaps.index(ids, TransactionId::shard);
+    for (int shard : idsByShard.keySet()) {
+      for (var batch : Lists.partition(idsByShard.get(shard), ReadDecisions.MAX_TRANSACTION_COUNT)) {
+        List<State> states = source.readDecisions(shard, batch).states();
+        for (int index = 0; index < batch.size(); index++) {
+          if (states.get(index) == State.COMMITTED) {
+            committed.add(batch.get(index));
+          }
         }
       }
     }
@@ -211,6 +281,12 @@ final class RecoveryAudit {
     private final Set<TransactionId> unmarkedIds = new HashSet<>();
     private final Set<TransactionId> interruptedIds = new HashSet<>();
     private final Map<Integer, TransactionId> lastCommitByShard = new HashMap<>();
+    private final Set<Long> recoveryIndexes = new HashSet<>();
+    private final List<TransactionId> droppedIds = new ArrayList<>();
+
+    /** By the group id that the commits name, which differs for a log that was lost as a whole. */
+    private final ListMultimap<Integer, Search> searchesByGroupId = ArrayListMultimap.create();
+
     private long firstIndex;
 
     SearchPlanner(AuditReport.Replica leader) {
@@ -227,7 +303,8 @@ final class RecoveryAudit {
         while (eventIndex < events.size() && events.get(eventIndex).logIndex() < recoveryIndex) {
           addEvent(events.get(eventIndex++));
         }
-        addSearches();
+        boolean replacesLog = recoveryIndexes.isEmpty() && page.formerGroupId() != 0;
+        addSearches(replacesLog ? page.formerGroupId() : leader.groupId(), recoveryIndex);
       }
       events.subList(eventIndex, events.size()).forEach(this::addEvent);
     }
@@ -237,6 +314,9 @@ final class RecoveryAudit {
       if (event.state() == State.OPEN) {
         unmarkedIds.add(id);
         return;
+      }
+      if (isDroppingMarker(event, recoveryIndexes)) {
+        droppedIds.add(id);
       }
       if (unmarkedIds.remove(id) && event.state() == State.COMMITTED) {
         lastCommitByShard.put(id.shard(), id);
@@ -248,13 +328,14 @@ final class RecoveryAudit {
       }
     }
 
-    private void addSearches() {
+    private void addSearches(int groupId, long recoveryIndex) {
+      recoveryIndexes.add(recoveryIndex);
       interruptedIds.addAll(unmarkedIds);
       for (int shard = 0; shard < shardCount; shard++) {
         TransactionId predecessor = lastCommitByShard.get(shard);
         if (predecessor != null || firstIndex == 1) {
           searchesByGroupId.put(
-              leader.groupId(), new Search(shard, predecessor, new ArrayList<>()));
+              groupId, new Search(shard, recoveryIndex, predecessor, /* isLogWhole= */ firstIndex == 1));
         }
       }
     }

@@ -1,5 +1,6 @@
 package io.verdict.cli;
 
+import io.verdict.server.recovery.plan.RecoveryPlan.DroppedTransaction;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.verdict.client.ClusterLoss;
@@ -22,6 +23,7 @@ record RecoveryReport(
     boolean needsRecovery,
     boolean applied,
     @JsonUnwrapped Findings findings,
+    List<DroppedTransaction> droppedTransactions,
     List<String> consequences) {
   static RecoveryReport createReport(RecoveryPlan plan, boolean applied) {
     Findings findings = plan.findings();
@@ -32,7 +34,7 @@ record RecoveryReport(
             .map(RecoveryReport::describeConsequence)
             .distinct()
             .toList();
-    return new RecoveryReport(plan.needsRecovery(), applied, findings, consequences);
+    return new RecoveryReport(plan.needsRecovery(), applied, findings, plan.listDroppedTransactions(), consequences);
   }
 
   /** {@code nextStep} ends the text if a recovery is needed. */
@@ -60,6 +62,11 @@ record RecoveryReport(
             (topic, settings) ->
                 lines.add("Topic %s no longer deletes by %s.".formatted(topic, settings)));
     lines.addAll(describeBatches(findings.undeliveredBatches()));
+    for (DroppedTransaction dropped : droppedTransactions) {
+      lines.add(
+          "Dropped: the deferred records of transaction %s in group %d. If it committed, consumers may have read them from a lost replica."
+              .formatted(dropped.handle(), dropped.groupId()));
+    }
     findings
         .defects()
         .forEach(defect -> lines.add(defect + ", so its records and markers were not examined."));
@@ -135,7 +142,7 @@ record RecoveryReport(
     }
     return GroupIds.isPartition(groupId)
         ? "Partitions: the latest records may be lost, so a committed transaction may be"
-            + " incomplete. No surviving log names those records. New records get far higher offsets."
+            + " incomplete. `verdict audit` names those that the surviving logs prove. New records get far higher offsets."
         : "State log: the latest decisions, keys and epochs may be lost, so a handle may"
             + " get the error OUTCOME_LOST. An undelivered transaction may have been answered COMMITTED,"
             + " and consumers may have read it before the failure. Restart every producer, and"

@@ -1,5 +1,6 @@
 package io.verdict.cli;
 
+import java.util.HashSet;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.collect.Lists;
@@ -39,7 +40,7 @@ final class ReplicaAudit {
   private final AuditReport report;
   private final Map<TransactionId, PartitionEvent> unmarkedWrites = new LinkedHashMap<>();
   private long nextIndex;
-  private boolean isRecovered;
+  private final Set<Long> recoveryIndexes = new HashSet<>();
 
   /** An event, and the state of its transaction in the state log, which may have lost it. */
   private record Comparison(PartitionEvent event, State decision, boolean isOutcomeLost) {}
@@ -70,7 +71,7 @@ final class ReplicaAudit {
       }
       // A follower may lag for any time, so only a serving leader can be said to lack a marker.
       if (page.isServing() && findMissingMarkers()) {
-        report.recordServingLeader(replica, isRecovered);
+        report.recordServingLeader(replica, /* isRecovered= */ !recoveryIndexes.isEmpty());
       }
       report.countReplica();
     } catch (UnreadableReplicaException failure) {
@@ -86,7 +87,7 @@ final class ReplicaAudit {
     }
     nextIndex = page.nextIndex();
     for (long index : page.recoveryIndexes()) {
-      isRecovered = true;
+      recoveryIndexes.add(index);
       report.addUnverifiedPartition(
           replica,
           "a recovery continued it at log index %d, and the audit names only the lost commits that both logs still prove"
@@ -98,7 +99,9 @@ final class ReplicaAudit {
         unmarkedWrites.putIfAbsent(event.transactionId(), event);
       } else {
         unmarkedWrites.remove(event.transactionId());
-        markers.add(event);
+        if (!RecoveryAudit.isDroppingMarker(event, recoveryIndexes)) {
+          markers.add(event);
+        }
       }
     }
     // A decision is committed before its marker is appended, so any difference is final.

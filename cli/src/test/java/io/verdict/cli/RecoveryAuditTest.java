@@ -32,6 +32,9 @@ class RecoveryAuditTest implements RecoveryAudit.LogSource {
   private final AuditReport report = new AuditReport();
   private int partitionStartIndex = 1;
   private int shardStartIndex = 1;
+  private int formerGroupId;
+  private int maxCandidateCount = RecoveryAudit.MAX_CANDIDATE_COUNT;
+  private int shardReadCount;
 
   @Test
   void namesOnlyTheCommitsThatEachRecoveryLost() {
@@ -108,13 +111,58 @@ class RecoveryAuditTest implements RecoveryAudit.LogSource {
         .contains(formatHandle(1) + " was open at a recovery", "Disagreements: 0");
   }
 
+  @Test
+  void namesTheCommitsOfAPartitionThatLostEveryReplica() {
+    formerGroupId = GROUP_ID - 1;
+    logCommit(1, formerGroupId);
+    logCommit(2, GROUP_ID + 1);
+    partitionLog.add(null);
+    commitTransaction(3);
+
+    assertThat(listLostSequences()).containsExactly(1);
+  }
+
+  @Test
+  void namesEveryCommitOfALossThatExceedsOneRound() {
+    maxCandidateCount = 500;
+    IntStream.rangeClosed(1, 1_200).forEach(sequence -> logCommit(sequence, GROUP_ID));
+    partitionLog.add(null);
+    IntStream.rangeClosed(1_201, 3_000).forEach(this::commitTransaction);
+
+    assertThat(listLostSequences()).hasSize(1_200).endsWith(1_200);
+    assertThat(shardReadCount).as("rounds, which end at the commits after the recovery").isEqualTo(3);
+  }
+
+  /** The state log has both commits beyond its proven index, and markers have settled them. */
+  @Test
+  void namesADeliveredCommitWhoseHandleGetsNoOutcome() {
+    commitTransaction(1);
+    commitTransaction(2);
+    logCommit(3, GROUP_ID);
+    lostOutcomeIds.addAll(List.of(createId(2), createId(3)));
+    partitionLog.add(null);
+    partitionStartIndex = 3;
+
+    assertThat(listLostSequences()).containsExactly(3);
+  }
+
+  @Test
+  void namesACommitWhoseDeferredRecordsTheRecoveryDropped() {
+    addEvent(1, State.OPEN);
+    logCommit(1, GROUP_ID);
+    partitionLog.add(null);
+    addEvent(1, State.ABORTED);
+
+    assertThat(listLostSequences()).containsExactly(1);
+  }
+
   private List<Integer> listLostSequences() {
-    new RecoveryAudit(this, CLUSTER_ID, 1, report)
+    new RecoveryAudit(this, CLUSTER_ID, 1, maxCandidateCount, report)
         .auditPartitions(List.of(new AuditReport.Replica("orders", 0, GROUP_ID, 1)));
     String text = report.formatText();
     assertThat(text).contains("Unread replicas: 0");
-    return IntStream.range(0, 10)
-        .filter(sequence -> text.contains(formatHandle(sequence) + " committed at"))
+    return IntStream.rangeClosed(0, shardLog.size() + 1)
+        .filter(sequence -> text.contains(formatHandle(sequence) + " committed"))
         .boxed()
         .toList();
   }
@@ -153,11 +201,12 @@ class RecoveryAuditTest implements RecoveryAudit.LogSource {
         partitionLog.size(),
         /* isServing= */ true,
         event == null ? List.of() : List.of(event),
-        event == null ? List.of(index) : List.of());
+        event == null ? List.of(index) : List.of(), index == 1 ? formerGroupId : 0);
   }
 
   @Override
   public CommitPage readCommits(int shard, long firstIndex) {
+    shardReadCount += firstIndex == 0 ? 1 : 0;
     long index = Math.max(firstIndex, shardStartIndex);
     return new CommitPage(
         0, ErrorCode.NONE, index + 1, shardLog.size(), List.of(shardLog.get((int) index - 1)));

@@ -33,6 +33,7 @@ public sealed interface AuditMessage extends Message {
    * @param appliedIndex the last entry that the replica knows to be committed
    * @param isServing whether the replica leads with a quorum, and so can append markers
    * @param recoveryIndexes the entries at which a recovery continued the log
+   * @param formerGroupId the id of the lost log that the page's first entry replaces, or 0
    */
   @Tag(2)
   record MarkerPage(
@@ -43,8 +44,13 @@ public sealed interface AuditMessage extends Message {
       long appliedIndex,
       boolean isServing,
       List<PartitionEvent> events,
-      @TaggedField(0) List<Long> recoveryIndexes)
-      implements AuditMessage {}
+      @TaggedField(0) List<Long> recoveryIndexes,
+      @TaggedField(1) int formerGroupId)
+      implements AuditMessage {
+    public static MarkerPage createRefusal(ReadMarkers request, ErrorCode error) {
+      return new MarkerPage(request.requestId(), error, 0, 0, 0, false, List.of(), List.of(), 0);
+    }
+  }
 
   /** A marker or, in state OPEN, a transactional write, at an index of a partition's log. */
   record PartitionEvent(long logIndex, TransactionId transactionId, State state) {}

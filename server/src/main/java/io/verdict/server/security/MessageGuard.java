@@ -259,7 +259,7 @@ public final class MessageGuard {
         ReadMarkers.class,
         (principal, read) -> authorizeOnCluster(principal, READ),
         (read, error) ->
-            new MarkerPage(read.requestId(), error, 0, 0, 0, false, List.of(), List.of()));
+            MarkerPage.createRefusal(read, error));
     addRule(
         ReadCommits.class,
         (principal, read) -> authorizeOnCluster(principal, READ),

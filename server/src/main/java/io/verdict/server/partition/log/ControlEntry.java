@@ -1,5 +1,6 @@
 package io.verdict.server.partition.log;
 
+import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.net.Versions;
@@ -74,10 +75,13 @@ public sealed interface ControlEntry {
 
   /**
    * Notes that a recovery continued the log here, so committed records may be lost. It needs
-   * cluster version 4.
+   * cluster version 4. {@link Markers} that directly follow it drop the deferred transactions,
+   * whatever their outcomes are.
+   *
+   * @param formerGroupId the id of the lost log that this one replaces, or 0. Only an audit reads it
    */
   @Tag(30)
-  record MarkRecovery() implements ControlEntry {}
+  record MarkRecovery(@TaggedField(0) int formerGroupId) implements ControlEntry {}
 
   /**
    * Drops the timed sequence states that end at or below {@code maxSequence}, whose last write is

@@ -4,7 +4,7 @@ import io.verdict.server.raft.StateMachine;
 
 /** Applies past entries to a past state of a partition. */
 public final class PartitionReplayer implements StateMachine.Replayer {
-  private final PartitionState state;
+  final PartitionState state;
 
   public PartitionReplayer(byte[] snapshot) {
     state = new PartitionState(snapshot, 0, 0);

@@ -1,5 +1,7 @@
 package io.verdict.server.partition.log;
 
+import com.google.common.collect.Streams;
+import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.raft.ProvenPrefix.StoppedReplica;
 import io.verdict.server.raft.Snapshot;
@@ -14,11 +16,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unmarkedIds the transactions that are open at the commit index, or that a later entry
  *     writes
+ * @param deferredIds the transactions with a batch that has no offsets at the end of the log
  */
 public record StoredPartition(
     long endOffset,
     CompactedCopy.@Nullable MissingOffset missingOffset,
-    List<TransactionId> unmarkedIds) {
+    List<TransactionId> unmarkedIds,
+    @TaggedField(0) List<TransactionId> deferredIds) {
 
   /** Replays {@code replica}, whose retained entries follow {@code baseSnapshot}. */
   public static StoredPartition readPartition(StoppedReplica replica, Snapshot baseSnapshot) {
@@ -54,6 +58,17 @@ public record StoredPartition(
     return new StoredPartition(
         endOffset[0],
         copy.findMissingOffset(baseSnapshot.index(), firstWriteOffset),
-        List.copyOf(unmarkedIds));
+        List.copyOf(unmarkedIds),
+        listDeferredIds(replica));
+  }
+
+  private static List<TransactionId> listDeferredIds(StoppedReplica replica) {
+    PartitionReplayer replayer = new PartitionReplayer(replica.readSnapshotState());
+    replica.visitCommands(
+        (payload, index) -> replayer.applyEntry(replica.getTerm(index), payload));
+    return Streams.stream(replayer.state.getUndecidedTransactions())
+        .filter(PartitionTransaction::isDeferred)
+        .map(transaction -> transaction.id)
+        .toList();
   }
 }

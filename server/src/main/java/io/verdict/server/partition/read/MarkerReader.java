@@ -34,7 +34,7 @@ public final class MarkerReader {
   public void readMarkers(Connection connection, ReadMarkers request) {
     Partition partition = partitionsByGroupId.apply(request.groupId());
     if (partition == null) {
-      connection.send(createRefusal(request, ErrorCode.UNKNOWN_TOPIC));
+      connection.send(MarkerPage.createRefusal(request, ErrorCode.UNKNOWN_TOPIC));
       return;
     }
     Replica replica = partition.getReplica();
@@ -42,7 +42,7 @@ public final class MarkerReader {
     if (firstIndex > replica.getAppliedIndex()) {
       connection.send(createPage(request, replica, new EntryRange(firstIndex, List.of())));
     } else if (pendingReadCount >= MAX_PENDING_READS || !connection.isWritable()) {
-      connection.send(createRefusal(request, ErrorCode.OVERLOADED));
+      connection.send(MarkerPage.createRefusal(request, ErrorCode.OVERLOADED));
     } else {
       pendingReadCount++;
       replica
@@ -55,7 +55,7 @@ public final class MarkerReader {
                 // A retry skips entries that retention has deleted, and reads repaired ones.
                 connection.send(
                     range == null
-                        ? createRefusal(request, ErrorCode.TIMED_OUT)
+                        ? MarkerPage.createRefusal(request, ErrorCode.TIMED_OUT)
                         : createPage(request, replica, range));
               });
     }
@@ -64,13 +64,26 @@ public final class MarkerReader {
   private static MarkerPage createPage(ReadMarkers request, Replica replica, EntryRange range) {
     List<PartitionEvent> events = new ArrayList<>();
     List<Long> recoveryIndexes = new ArrayList<>();
+    int formerGroupId = 0;
     long index = range.firstIndex();
     for (LogEntry entry : range.entries()) {
       if (index > replica.getAppliedIndex()) {
         break;
       }
-      if (entry.type() == LogEntry.Type.COMMAND) {
-        addEvents(index, entry.payload(), events, recoveryIndexes);
+      List<?> items =
+          entry.type() == LogEntry.Type.COMMAND
+              ? PartitionEntries.decodeCommand(entry.payload())
+              : List.of();
+      for (Object item : items) {
+        if (item instanceof PartitionEntries.Marker marker) {
+          State state = marker.committed() ? State.COMMITTED : State.ABORTED;
+          events.add(new PartitionEvent(index, marker.transactionId(), state));
+        } else if (item instanceof PartitionEntries.Write write && write.transactionId() != null) {
+          events.add(new PartitionEvent(index, write.transactionId(), State.OPEN));
+        } else if (item instanceof ControlEntry.MarkRecovery recovery) {
+          recoveryIndexes.add(index);
+          formerGroupId = Math.max(formerGroupId, recovery.formerGroupId());
+        }
       }
       index++;
     }
@@ -82,24 +95,7 @@ public final class MarkerReader {
         replica.getAppliedIndex(),
         replica.hasQuorum(),
         events,
-        recoveryIndexes);
-  }
-
-  private static void addEvents(
-      long index, byte[] payload, List<PartitionEvent> events, List<Long> recoveryIndexes) {
-    for (Object item : PartitionEntries.decodeCommand(payload)) {
-      if (item instanceof PartitionEntries.Marker marker) {
-        State state = marker.committed() ? State.COMMITTED : State.ABORTED;
-        events.add(new PartitionEvent(index, marker.transactionId(), state));
-      } else if (item instanceof PartitionEntries.Write write && write.transactionId() != null) {
-        events.add(new PartitionEvent(index, write.transactionId(), State.OPEN));
-      } else if (item instanceof ControlEntry.MarkRecovery) {
-        recoveryIndexes.add(index);
-      }
-    }
-  }
-
-  private static MarkerPage createRefusal(ReadMarkers request, ErrorCode error) {
-    return new MarkerPage(request.requestId(), error, 0, 0, 0, false, List.of(), List.of());
+        recoveryIndexes,
+        formerGroupId);
   }
 }

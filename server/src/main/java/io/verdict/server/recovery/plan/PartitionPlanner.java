@@ -1,5 +1,6 @@
 package io.verdict.server.recovery.plan;
 
+import io.verdict.protocol.transaction.TransactionId;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -193,8 +194,14 @@ final class PartitionPlanner {
             .filter(replica -> compacted.needsArchive(replica, survivor))
             .map(ReplicaSummary::getNodeId)
             .toList();
+    List<ControlEntry> entries = new ArrayList<>(List.of(new ControlEntry.MarkRecovery(/* formerGroupId= */ 0)));
+    List<TransactionId> deferredIds = requireNonNull(survivor.partition()).deferredIds();
+    if (!deferredIds.isEmpty()) {
+      // Readers may have got a copy from the lost entries, so another one would be a duplicate.
+      entries.add(new ControlEntry.Markers(/* committed= */ List.of(), deferredIds));
+    }
     edits.continueGroup(
-        group, survivor, survivor.lastIndex(), epoch, createEntries(topic, epoch), archivedNodeIds);
+        group, survivor, survivor.lastIndex(), epoch, createEntries(topic, epoch, entries), archivedNodeIds);
     recoveredGroups.add(
         new RecoveredGroup(
             group.groupId(),
@@ -209,8 +216,8 @@ final class PartitionPlanner {
   }
 
   /** The gap keeps a consumer with the offset of a lost record from skipping a new one. */
-  private List<LogEntry> createEntries(TopicMetadata topic, int epoch) {
-    List<ControlEntry> entries = new ArrayList<>(List.of(new ControlEntry.MarkRecovery()));
+  private List<LogEntry> createEntries(TopicMetadata topic, int epoch, List<ControlEntry> firstEntries) {
+    List<ControlEntry> entries = new ArrayList<>(firstEntries);
     if (!isOffsetsTopic(topic)) {
       entries.add(new ControlEntry.SkipOffsets(OffsetGaps.computeUnusedOffset(wallClockMillis)));
     }
@@ -238,7 +245,8 @@ final class PartitionPlanner {
       int[] targetIds = partition.targetNodeIds();
       DirectoryIdentity host = selectHost(partition);
       int epoch = partition.leaderEpoch() + Limits.SKIPPED_EPOCH_COUNT;
-      edits.createGroup(groupId, host, epoch, createEntries(topic, epoch));
+      ControlEntry mark = new ControlEntry.MarkRecovery(partition.groupId());
+      edits.createGroup(groupId, host, epoch, createEntries(topic, epoch, List.of(mark)));
       int[] replicaIds =
           IntStream.concat(Arrays.stream(targetIds), IntStream.of(host.nodeId()))
               .distinct()
