@@ -1,5 +1,6 @@
 package io.verdict.cli;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import org.jspecify.annotations.Nullable;
 import java.util.LinkedHashSet;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
@@ -24,8 +25,6 @@ final class AuditReport {
   private long replicaCount;
   private long markerCount;
   private long disagreementCount;
-  private long lostCommitCount;
-  private long interruptedCommitCount;
   private long lostOutcomeCount;
   private long unreadReplicaCount;
   private long unverifiedPartitionCount;
@@ -79,6 +78,16 @@ final class AuditReport {
 
   record UnreadReplica(Replica replica, String error) {}
 
+  @JsonProperty
+  synchronized int getLostCommitCount() {
+    return lostCommits.size();
+  }
+
+  @JsonProperty
+  synchronized int getInterruptedCommitCount() {
+    return interruptedCommits.size();
+  }
+
   synchronized void countReplica() {
     replicaCount++;
   }
@@ -98,12 +107,10 @@ final class AuditReport {
   synchronized void addLostCommit(LostCommit lost) {
     if (lostCommits.add(lost)) {
       disagreementCount++;
-      lostCommitCount++;
     }
   }
 
   synchronized void addInterruptedCommit(InterruptedCommit interrupted) {
-    interruptedCommitCount++;
     interruptedCommits.add(interrupted);
   }
 

@@ -248,7 +248,7 @@ public final class CommitDescriber {
   private CommitDetails createDetails() {
     if (hiddenCount > 0) {
       notes.add(
-          "%d partitions are of topics that are deleted, or that you may not describe."
+          "%d partitions are deleted, have lost every replica, or are of topics that you may not describe."
               .formatted(hiddenCount));
     }
     if (skippedCount > 0) {
