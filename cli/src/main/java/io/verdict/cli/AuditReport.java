@@ -1,18 +1,18 @@
 package io.verdict.cli;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
-import org.jspecify.annotations.Nullable;
-import java.util.LinkedHashSet;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.AuditMessage.State;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The findings of an audit. It lists every transaction that needs reconciling after a loss, and the
@@ -70,7 +70,9 @@ final class AuditReport {
    */
   record LostCommit(String topic, int partition, String handle, @Nullable String commitTime) {}
 
-  /** A commit that had no marker at a recovery, so its later batches or its deferral may be lost. */
+  /**
+   * A commit that had no marker at a recovery, so its later batches or its deferral may be lost.
+   */
   record InterruptedCommit(String topic, int partition, String handle) {}
 
   /** The first marker found of a transaction whose outcome the state log has lost. */
@@ -192,7 +194,11 @@ final class AuditReport {
     for (LostCommit lost : lostCommits) {
       text.append(
           "%s partition %d: %s committed%s, but a recovery lost its records there\n"
-              .formatted(lost.topic(), lost.partition(), lost.handle(), lost.commitTime() == null ? "" : " at " + lost.commitTime()));
+              .formatted(
+                  lost.topic(),
+                  lost.partition(),
+                  lost.handle(),
+                  lost.commitTime() == null ? "" : " at " + lost.commitTime()));
     }
     for (InterruptedCommit commit : interruptedCommits) {
       text.append(

@@ -1,12 +1,12 @@
 package io.verdict.cli;
 
 import static java.util.Objects.requireNonNull;
-import com.google.common.collect.Multimaps;
-import com.google.common.collect.Iterables;
-import java.util.Collection;
+
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import io.verdict.client.ToolRequests;
 import io.verdict.client.VerdictException;
 import io.verdict.protocol.message.AuditMessage.CommitPage;
@@ -20,6 +20,7 @@ import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -259,7 +260,8 @@ final class RecoveryAudit {
     List<TransactionId> committed = new ArrayList<>();
     var idsByShard = Multimaps.index(ids, TransactionId::shard);
     for (int shard : idsByShard.keySet()) {
-      for (var batch : Lists.partition(idsByShard.get(shard), ReadDecisions.MAX_TRANSACTION_COUNT)) {
+      for (var batch :
+          Lists.partition(idsByShard.get(shard), ReadDecisions.MAX_TRANSACTION_COUNT)) {
         List<State> states = source.readDecisions(shard, batch).states();
         for (int index = 0; index < batch.size(); index++) {
           if (states.get(index) == State.COMMITTED) {
@@ -335,7 +337,8 @@ final class RecoveryAudit {
         TransactionId predecessor = lastCommitByShard.get(shard);
         if (predecessor != null || firstIndex == 1) {
           searchesByGroupId.put(
-              groupId, new Search(shard, recoveryIndex, predecessor, /* isLogWhole= */ firstIndex == 1));
+              groupId,
+              new Search(shard, recoveryIndex, predecessor, /* isLogWhole= */ firstIndex == 1));
         }
       }
     }

@@ -1,6 +1,5 @@
 package io.verdict.cli;
 
-import io.verdict.server.recovery.plan.RecoveryPlan.DroppedTransaction;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.verdict.client.ClusterLoss;
@@ -10,6 +9,7 @@ import io.verdict.server.recovery.plan.Findings.AffectedPartition;
 import io.verdict.server.recovery.plan.Findings.RecoveredGroup;
 import io.verdict.server.recovery.plan.Findings.UndeliveredBatch;
 import io.verdict.server.recovery.plan.RecoveryPlan;
+import io.verdict.server.recovery.plan.RecoveryPlan.DroppedTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -34,7 +34,8 @@ record RecoveryReport(
             .map(RecoveryReport::describeConsequence)
             .distinct()
             .toList();
-    return new RecoveryReport(plan.needsRecovery(), applied, findings, plan.listDroppedTransactions(), consequences);
+    return new RecoveryReport(
+        plan.needsRecovery(), applied, findings, plan.listDroppedTransactions(), consequences);
   }
 
   /** {@code nextStep} ends the text if a recovery is needed. */

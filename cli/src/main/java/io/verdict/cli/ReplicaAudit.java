@@ -1,6 +1,5 @@
 package io.verdict.cli;
 
-import java.util.HashSet;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.collect.Lists;
@@ -18,6 +17,7 @@ import io.verdict.protocol.transaction.TransactionId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

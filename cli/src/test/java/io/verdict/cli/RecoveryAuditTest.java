@@ -130,7 +130,9 @@ class RecoveryAuditTest implements RecoveryAudit.LogSource {
     IntStream.rangeClosed(1_201, 3_000).forEach(this::commitTransaction);
 
     assertThat(listLostSequences()).hasSize(1_200).endsWith(1_200);
-    assertThat(shardReadCount).as("rounds, which end at the commits after the recovery").isEqualTo(3);
+    assertThat(shardReadCount)
+        .as("rounds, which end at the commits after the recovery")
+        .isEqualTo(3);
   }
 
   /** The state log has both commits beyond its proven index, and markers have settled them. */
@@ -201,7 +203,8 @@ class RecoveryAuditTest implements RecoveryAudit.LogSource {
         partitionLog.size(),
         /* isServing= */ true,
         event == null ? List.of() : List.of(event),
-        event == null ? List.of(index) : List.of(), index == 1 ? formerGroupId : 0);
+        event == null ? List.of(index) : List.of(),
+        index == 1 ? formerGroupId : 0);
   }
 
   @Override

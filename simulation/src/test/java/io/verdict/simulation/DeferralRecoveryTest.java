@@ -50,7 +50,8 @@ class DeferralRecoveryTest {
     assertThat(readValues()).containsExactly("other", "new");
     assertThat(plan.listDroppedTransactions())
         .containsExactly(
-            new RecoveryPlan.DroppedTransaction(slowTransaction.getHandle().toString(), BackupFixture.getGroupId(scenario, TOPIC)));
+            new RecoveryPlan.DroppedTransaction(
+                slowTransaction.getHandle().toString(), BackupFixture.getGroupId(scenario, TOPIC)));
   }
 
   @Test

@@ -258,8 +258,7 @@ public final class MessageGuard {
     addRule(
         ReadMarkers.class,
         (principal, read) -> authorizeOnCluster(principal, READ),
-        (read, error) ->
-            MarkerPage.createRefusal(read, error));
+        (read, error) -> MarkerPage.createRefusal(read, error));
     addRule(
         ReadCommits.class,
         (principal, read) -> authorizeOnCluster(principal, READ),

@@ -1,8 +1,8 @@
 package io.verdict.server.partition.log;
 
-import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.producer.ProducerEpoch;
@@ -78,7 +78,8 @@ public sealed interface ControlEntry {
    * cluster version 4. {@link Markers} that directly follow it drop the deferred transactions,
    * whatever their outcomes are.
    *
-   * @param formerGroupId the id of the lost log that this one replaces, or 0. Only an audit reads it
+   * @param formerGroupId the id of the lost log that this one replaces, or 0. Only an audit reads
+   *     it
    */
   @Tag(30)
   record MarkRecovery(@TaggedField(0) int formerGroupId) implements ControlEntry {}

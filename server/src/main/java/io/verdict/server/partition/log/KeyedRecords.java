@@ -18,7 +18,7 @@ public final class KeyedRecords {
   /** In offset order. */
   private final Map<ByteBuffer, KeyedRecord> recordsByKey = new LinkedHashMap<>();
 
-  /** Keyed writes from the last stable offset on. They take effect in offset order. */
+  /** Keyed writes from the first one without a marker on. They take effect in offset order. */
   private final UnstableWrites unstableWrites = new UnstableWrites();
 
   private long sizeBytes;
@@ -27,7 +27,7 @@ public final class KeyedRecords {
   public record KeyedRecord(long offset, byte[] key, byte[] value) {}
 
   /**
-   * A batch at or above the last stable offset that is not known to be aborted.
+   * A batch that has not taken effect, and is not known to be aborted.
    *
    * @param openTransactionId null if the batch is committed
    */
@@ -89,18 +89,18 @@ public final class KeyedRecords {
 
   void addWrite(WriteEntry write) {
     unstableWrites.addWrite(write, write.getKind().isTransactional());
+    applyStableWrites();
   }
 
   void applyMarker(TransactionId id, boolean committed) {
     unstableWrites.applyMarker(id, committed);
+    applyStableWrites();
   }
 
-  void applyStableWrites(long lastStableOffset, AbortedBatches abortedBatches) {
+  private void applyStableWrites() {
     WriteEntry write;
-    while ((write = unstableWrites.pollStableWrite(lastStableOffset)) != null) {
-      if (!abortedBatches.isAborted(write.getBaseOffset())) {
-        applyBatch(write.getBatch());
-      }
+    while ((write = unstableWrites.pollStableWrite()) != null) {
+      applyBatch(write.getBatch());
     }
   }
 

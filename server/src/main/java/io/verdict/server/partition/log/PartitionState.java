@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The state that results from a partition's committed entries, plus the outcomes that this replica
- * has learned ahead of their markers. An outcome never changes, so using it early is safe.
+ * has learned ahead of their markers. Readers use those at once. A snapshot keeps no effect of an
+ * early commit, because a recovery aborts a commit that no log proves.
  */
 public final class PartitionState {
   private static final int CACHE_LINE_BYTES = 64;
@@ -62,7 +63,7 @@ public final class PartitionState {
   private long minTimedSequence;
   private boolean usesSnapshotVersion2;
 
-  /** If false, outcomes need not load {@link #keyedRecords} into the processor's cache. */
+  /** If false, markers need not load {@link #keyedRecords} into the processor's cache. */
   private boolean hasKeyedWrites;
 
   @SuppressWarnings(
@@ -232,7 +233,6 @@ public final class PartitionState {
     if (kind.isKeyed()) {
       hasKeyedWrites = true;
       keyedRecords.addWrite(write);
-      applyStableKeyedWrites();
     }
     return opened;
   }
@@ -242,12 +242,6 @@ public final class PartitionState {
         ? keyedRecords.getStableSize().estimateHeapBytes()
             + keyedRecords.getUnstableSize().estimateHeapBytes()
         : 0;
-  }
-
-  private void applyStableKeyedWrites() {
-    if (hasKeyedWrites && keyedRecords.hasUnstableWrites()) {
-      keyedRecords.applyStableWrites(getLastStableOffset(), abortedBatches);
-    }
   }
 
   private @Nullable PartitionTransaction addToTransaction(
@@ -397,7 +391,6 @@ public final class PartitionState {
     } else {
       committedBatches.addBatch(transaction.id.producerId(), transaction.getLastOffset());
     }
-    applyStableKeyedWrites();
   }
 
   public void dropProducer(ProducerEpoch producer) {

@@ -64,8 +64,7 @@ public record StoredPartition(
 
   private static List<TransactionId> listDeferredIds(StoppedReplica replica) {
     PartitionReplayer replayer = new PartitionReplayer(replica.readSnapshotState());
-    replica.visitCommands(
-        (payload, index) -> replayer.applyEntry(replica.getTerm(index), payload));
+    replica.visitCommands((payload, index) -> replayer.applyEntry(replica.getTerm(index), payload));
     return Streams.stream(replayer.state.getUndecidedTransactions())
         .filter(PartitionTransaction::isDeferred)
         .map(transaction -> transaction.id)

@@ -16,9 +16,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keyed writes from the last stable offset on, in offset order. One open transaction holds back
- * all later writes, so those without an effect are dropped: aborted ones, and those whose keys all
- * have a later committed value. An outcome counts from its marker on, as in a snapshot.
+ * The keyed writes from the first one without a marker on, in offset order. One open transaction
+ * holds back all later writes, so those without an effect are dropped: aborted ones, and those
+ * whose keys all have a later committed value. An outcome counts from its marker on, because a
+ * recovery can abort a commit that has none.
  */
 final class UnstableWrites {
   private final Set<QueuedWrite> writes = new LinkedHashSet<>();
@@ -80,10 +81,10 @@ final class UnstableWrites {
     }
   }
 
-  /** Removes and returns the first write if it is below {@code lastStableOffset}. */
-  @Nullable WriteEntry pollStableWrite(long lastStableOffset) {
+  /** Removes and returns the first write, unless it awaits its marker. */
+  @Nullable WriteEntry pollStableWrite() {
     QueuedWrite first = isEmpty() ? null : writes.iterator().next();
-    if (first == null || first.entry.getBaseOffset() >= lastStableOffset) {
+    if (first == null || unmarkedWrites.containsKey(first.entry.getTransactionId())) {
       return null;
     }
     removeWrite(first);

@@ -36,7 +36,10 @@ public final class KeyedLog {
     this.state = state;
   }
 
-  /** Returns the latest committed record of each key below the last stable offset, by offset. */
+  /**
+   * Returns the latest committed record of each key before the first write without a marker, by
+   * offset.
+   */
   public List<KeyedRecord> listRecords() {
     return state.keyedRecords.listRecords();
   }

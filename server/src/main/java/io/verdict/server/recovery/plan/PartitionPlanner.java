@@ -1,6 +1,5 @@
 package io.verdict.server.recovery.plan;
 
-import io.verdict.protocol.transaction.TransactionId;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -23,6 +22,7 @@ import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.transaction.Limits;
+import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.controller.MetadataRestore;
 import io.verdict.server.identity.DirectoryIdentity;
 import io.verdict.server.partition.log.ControlEntry;
@@ -194,14 +194,20 @@ final class PartitionPlanner {
             .filter(replica -> compacted.needsArchive(replica, survivor))
             .map(ReplicaSummary::getNodeId)
             .toList();
-    List<ControlEntry> entries = new ArrayList<>(List.of(new ControlEntry.MarkRecovery(/* formerGroupId= */ 0)));
+    List<ControlEntry> entries =
+        new ArrayList<>(List.of(new ControlEntry.MarkRecovery(/* formerGroupId= */ 0)));
     List<TransactionId> deferredIds = requireNonNull(survivor.partition()).deferredIds();
     if (!deferredIds.isEmpty()) {
       // Readers may have got a copy from the lost entries, so another one would be a duplicate.
       entries.add(new ControlEntry.Markers(/* committed= */ List.of(), deferredIds));
     }
     edits.continueGroup(
-        group, survivor, survivor.lastIndex(), epoch, createEntries(topic, epoch, entries), archivedNodeIds);
+        group,
+        survivor,
+        survivor.lastIndex(),
+        epoch,
+        createEntries(topic, epoch, entries),
+        archivedNodeIds);
     recoveredGroups.add(
         new RecoveredGroup(
             group.groupId(),
@@ -216,7 +222,8 @@ final class PartitionPlanner {
   }
 
   /** The gap keeps a consumer with the offset of a lost record from skipping a new one. */
-  private List<LogEntry> createEntries(TopicMetadata topic, int epoch, List<ControlEntry> firstEntries) {
+  private List<LogEntry> createEntries(
+      TopicMetadata topic, int epoch, List<ControlEntry> firstEntries) {
     List<ControlEntry> entries = new ArrayList<>(firstEntries);
     if (!isOffsetsTopic(topic)) {
       entries.add(new ControlEntry.SkipOffsets(OffsetGaps.computeUnusedOffset(wallClockMillis)));

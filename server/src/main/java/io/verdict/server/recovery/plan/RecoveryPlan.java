@@ -1,17 +1,17 @@
 package io.verdict.server.recovery.plan;
 
-import io.verdict.protocol.transaction.TransactionId;
-import io.verdict.protocol.transaction.TransactionHandle;
-import io.verdict.server.partition.log.ControlEntry;
-import io.verdict.protocol.log.GroupIds;
 import com.google.common.collect.Iterables;
-import java.util.ArrayList;
-import java.util.List;
-import io.verdict.server.wal.LogEdit;
-import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.codec.Codec;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.log.LogEntry;
+import io.verdict.protocol.transaction.TransactionHandle;
+import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.identity.RecordFile;
 import io.verdict.server.identity.StagedRecovery;
+import io.verdict.server.partition.log.ControlEntry;
+import io.verdict.server.wal.LogEdit;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 
@@ -39,7 +39,8 @@ public record RecoveryPlan(
         for (LogEntry entry : edit.entries()) {
           if (GroupIds.isPartition(edit.groupId())
               && entry.type() == LogEntry.Type.COMMAND
-              && ControlEntry.decodeEntry(entry.payload()) instanceof ControlEntry.Markers markers) {
+              && ControlEntry.decodeEntry(entry.payload())
+                  instanceof ControlEntry.Markers markers) {
             for (TransactionId id : markers.aborted()) {
               String handle = new TransactionHandle(clusterId, id).toString();
               dropped.add(new DroppedTransaction(handle, edit.groupId()));

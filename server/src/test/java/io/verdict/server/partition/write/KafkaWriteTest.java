@@ -13,7 +13,9 @@ import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.BrokerConfig;
 import io.verdict.server.partition.BrokerFixture;
 import io.verdict.server.partition.Partition;
+import io.verdict.server.partition.log.ControlEntry;
 import io.verdict.server.partition.log.KeyedRecords;
+import io.verdict.server.partition.log.PartitionState;
 import io.verdict.server.partition.producer.ProducerEpoch;
 import io.verdict.server.partition.producer.SequenceState;
 import io.verdict.server.partition.producer.SequenceTable;
@@ -232,7 +234,33 @@ class KafkaWriteTest {
     fixture.moveLeaderToSpareNode();
     assertThat(listValues()).containsExactly("committed", "299");
     fixture.shard.pushOutcome(open, true);
+    assertThat(getKeyedLog().listUnstableBatches())
+        .extracting(KeyedRecords.UnstableBatch::openTransactionId)
+        .containsOnlyNulls();
+    fixture.runForMillis(1_000);
     assertThat(listValues()).containsExactly("committed", "pending");
+  }
+
+  /** A recovery aborts a commit that neither the surviving state log nor a marker proves. */
+  @Test
+  void snapshotKeepsNoKeyedValueOfACommitWithoutAMarker() {
+    fixture = new BrokerFixture(1, Partition.CONSUMER_OFFSETS_TOPIC, Map.of());
+    TransactionId id = new TransactionId(7, 0, 0, 0);
+    appendKeyed("offset", "old", null);
+    appendKeyed("offset", "unproven", id);
+    PartitionState state = copyState(fixture.getLeader().getState());
+    state.setOutcome(Objects.requireNonNull(state.findTransaction(id)), /* committed= */ true);
+
+    PartitionState recovered = copyState(state);
+    recovered.applyControlEntry(new ControlEntry.Markers(List.of(), List.of(id)), 1, 0);
+
+    assertThat(recovered.keyedRecords.listRecords())
+        .map(record -> BrokerFixture.decodeText(ByteBuffer.wrap(record.value())))
+        .containsExactly("old");
+  }
+
+  private static PartitionState copyState(PartitionState state) {
+    return new PartitionState(state.createSnapshot(), 0, 0);
   }
 
   private KeyedLog getKeyedLog() {
