@@ -63,7 +63,8 @@ public final class Transaction {
 
   /**
    * Returns whether a flush waits, or waited at the abort, for a topic or partition that the
-   * client's metadata lacks. Its records are rejected only after the metadata timeout.
+   * client's metadata lacks. Its records are rejected only after the metadata timeout. It is also
+   * true if the deletion of a topic has aborted the transaction.
    */
   public boolean hasMissingPartition() {
     return state.hasMissingPartition();

@@ -328,8 +328,9 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
    * Makes a consumer group's offsets part of the transaction: they are committed exactly if its
    * records are. They are buffered without any I/O, and written by the commit call. That call
    * returns {@link Aborted} if the group has meanwhile rebalanced them away from this member, or if
-   * another transaction of this producer has offsets for one of these partitions and no outcome
-   * yet. Any exception aborts the transaction, so it can never commit without these offsets.
+   * an undecided transaction of this producer had offsets for one of these partitions when they
+   * were added, and has not committed since. Any exception aborts the transaction, so it can never
+   * commit without these offsets.
    *
    * @param offsets for each partition, the offset of the next record to consume
    * @param groupMetadata the result of {@code Consumer.groupMetadata()} after the poll that

@@ -363,7 +363,8 @@ class TransactionTest extends SimulatedClientFixture {
   @Test
   void failsPendingWritesOfADeletedTopic() {
     cluster.holdFilter = message -> message instanceof BrokerMessage.Write;
-    CompletableFuture<Void> flush = producer.flushTransactionAsync(beginWithValue(producer, "a"));
+    Transaction transaction = beginWithValue(producer, "a");
+    CompletableFuture<Void> flush = producer.flushTransactionAsync(transaction);
     runForMillis(50);
 
     cluster.deleteTopic("orders");
@@ -371,6 +372,7 @@ class TransactionTest extends SimulatedClientFixture {
     assertThatThrownBy(() -> awaitResult(flush))
         .hasCauseInstanceOf(TransactionAbortedException.class)
         .hasMessageContaining("UNKNOWN_TOPIC");
+    assertThat(transaction.hasMissingPartition()).isTrue();
   }
 
   @ParameterizedTest
@@ -388,6 +390,7 @@ class TransactionTest extends SimulatedClientFixture {
     Aborted aborted = (Aborted) awaitResult(producer.commitTransactionAsync(transaction));
 
     assertThat(aborted.detail()).contains("was deleted");
+    assertThat(transaction.hasMissingPartition()).isTrue();
     assertThat(cluster.getRequests(CommitTransaction.class)).isEmpty();
   }
 

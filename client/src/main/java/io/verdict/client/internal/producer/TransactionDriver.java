@@ -259,6 +259,7 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
         failWrite(
             transaction, Unknown.Reason.REJECTED, MissingPermissions.describeWrite(write.topic));
       }
+      case UNKNOWN_TOPIC -> failDeletedTopic(transaction, detail);
       case LIMIT_EXCEEDED ->
           failWrite(
               transaction,
@@ -299,11 +300,8 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
       if (missing != null) {
         failWrite(transaction, Unknown.Reason.REJECTED, missing);
       } else if (hasDeletedParticipant(transaction)) {
-        failWrite(
-            transaction,
-            Unknown.Reason.REJECTED,
-            "A topic with flushed records of the transaction was deleted");
-
+        failDeletedTopic(
+            transaction, "A topic with flushed records of the transaction was deleted");
       } else if (!epochManager.isCurrentEpoch(transaction.id)) {
         abortTransaction(transaction, AbortReason.FENCED, "The producer's epoch was closed");
       } else {
@@ -486,6 +484,11 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
               new Aborted(transaction.getHandle(), reason, null, detail), failure);
       decisions.sendAbort(transaction, reason);
     }
+  }
+
+  private void failDeletedTopic(TransactionState transaction, String detail) {
+    transaction.hasMissingPartition = true;
+    failWrite(transaction, Unknown.Reason.REJECTED, detail);
   }
 
   private void failWrite(TransactionState transaction, Unknown.Reason failure, String detail) {
