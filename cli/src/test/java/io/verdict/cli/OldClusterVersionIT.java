@@ -22,7 +22,8 @@ class OldClusterVersionIT {
   @Test
   void refusesARollingUpgradeAndMigratesAStoppedCluster(@TempDir Path logDirectory)
       throws Exception {
-    PreviousRelease previous = new PreviousRelease(logDirectory);
+    PreviousRelease previous =
+        new PreviousRelease(PreviousRelease.Version.RELEASE_0_3, logDirectory);
     try (TestCluster cluster = previous.startCluster("--set=" + VERSION_LIMIT)) {
       LocalCluster processes = cluster.processes();
       String server = "--bootstrap-server=" + processes.getBootstrapServers();

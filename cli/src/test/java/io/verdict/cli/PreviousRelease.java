@@ -1,6 +1,7 @@
 package io.verdict.cli;
 
 import com.google.common.collect.ObjectArrays;
+import io.verdict.protocol.net.Versions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,11 +11,31 @@ import java.util.List;
 /** Runs the programs that .ci/build-previous-release has built. */
 final class PreviousRelease {
   static final String DIRECTORY_VARIABLE = "VERDICT_PREVIOUS_RELEASE";
-  static final int CLUSTER_VERSION = 3;
 
+  /** A release from which a rolling upgrade is possible. */
+  enum Version {
+    RELEASE_0_3("0.3.0", Versions.V3),
+    RELEASE_0_4("0.4.0", Versions.V4);
+
+    final String directoryName;
+    final int clusterVersion;
+
+    Version(String directoryName, int clusterVersion) {
+      this.directoryName = directoryName;
+      this.clusterVersion = clusterVersion;
+    }
+
+    /** Returns the line of a configuration file that keeps a downgrade possible. */
+    String formatVersionLimit() {
+      return "cluster.version.max=" + clusterVersion + "\n";
+    }
+  }
+
+  private final Path homeDirectory;
   private final Path logDirectory;
 
-  PreviousRelease(Path logDirectory) {
+  PreviousRelease(Version version, Path logDirectory) {
+    homeDirectory = Path.of(System.getenv(DIRECTORY_VARIABLE), version.directoryName);
     this.logDirectory = logDirectory;
   }
 
@@ -42,7 +63,7 @@ final class PreviousRelease {
   }
 
   JavaProcess startProgram(String path, String... arguments) throws IOException {
-    List<String> command = new ArrayList<>(List.of(System.getenv(DIRECTORY_VARIABLE) + "/" + path));
+    List<String> command = new ArrayList<>(List.of(homeDirectory.resolve(path).toString()));
     command.addAll(List.of(arguments));
     Path logFile = Files.createTempFile(logDirectory, arguments[0], ".log");
     ProcessBuilder builder =

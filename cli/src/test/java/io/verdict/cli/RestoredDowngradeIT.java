@@ -7,16 +7,19 @@ import io.verdict.cli.TestCluster.CommandResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** An offline restore of every node must log nothing that {@code cluster.version.max} excludes. */
 @EnabledIfEnvironmentVariable(named = PreviousRelease.DIRECTORY_VARIABLE, matches = ".+")
 class RestoredDowngradeIT {
-  @Test
-  void previousReleaseOpensARestoredCluster(@TempDir Path directory) throws Exception {
-    PreviousRelease previous = new PreviousRelease(directory);
+  @ParameterizedTest
+  @EnumSource
+  void previousReleaseOpensARestoredCluster(
+      PreviousRelease.Version version, @TempDir Path directory) throws Exception {
+    PreviousRelease previous = new PreviousRelease(version, directory);
     String backupOption = "--backup-dir=" + directory.resolve("backup");
     try (TestCluster cluster = previous.startCluster()) {
       checkSuccess(cluster.runClientCommand("topic", "create", "orders", "--partitions=1"));
@@ -37,7 +40,7 @@ class RestoredDowngradeIT {
                 "--data-dir=" + node.getDataDirectory()));
         Files.writeString(
             node.directory().resolve(LocalNode.CONFIG_FILE),
-            "cluster.version.max=" + PreviousRelease.CLUSTER_VERSION + "\n",
+            version.formatVersionLimit(),
             StandardOpenOption.APPEND);
       }
       cluster.processes().startCluster();

@@ -25,9 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Follows the upgrade section of docs/operations.md on a loaded cluster of the last release. */
 @EnabledIfEnvironmentVariable(named = PreviousRelease.DIRECTORY_VARIABLE, matches = ".+")
 class UpgradeIT {
-  private static final String VERSION_LIMIT =
-      "cluster.version.max=" + PreviousRelease.CLUSTER_VERSION + "\n";
-
   private enum Release {
     PREVIOUS,
     CURRENT
@@ -38,9 +35,13 @@ class UpgradeIT {
   private TestCluster cluster;
   private UpgradeLoad load;
 
+  PreviousRelease.Version getVersion() {
+    return PreviousRelease.Version.RELEASE_0_4;
+  }
+
   @BeforeEach
   void startPreviousRelease(@TempDir Path logDirectory) throws Exception {
-    previous = new PreviousRelease(logDirectory);
+    previous = new PreviousRelease(getVersion(), logDirectory);
     cluster = previous.startCluster();
     load = new UpgradeLoad(cluster, previous);
     runClientCommand("topic", "create", "orders", "--partitions=1");
@@ -55,20 +56,22 @@ class UpgradeIT {
   @Test
   void upgradesAndDowngradesNodeByNodeUnderLoad() throws Exception {
     for (LocalNode controller : cluster.processes().getNodes(Role.CONTROLLER)) {
-      Files.writeString(getConfigFile(controller), VERSION_LIMIT, StandardOpenOption.APPEND);
+      Files.writeString(
+          getConfigFile(controller), getVersion().formatVersionLimit(), StandardOpenOption.APPEND);
     }
     restartNodes(Release.CURRENT, 4, 1, 5, 2, 6, 3);
-    assertThat(getClusterVersion()).isEqualTo(PreviousRelease.CLUSTER_VERSION);
+    assertThat(getClusterVersion()).isEqualTo(getVersion().clusterVersion);
 
     // Two controllers and two brokers are every group's majority.
     restartNodes(Release.PREVIOUS, 2, 5, 3, 6);
 
     for (LocalNode controller : cluster.processes().getNodes(Role.CONTROLLER)) {
       Path file = getConfigFile(controller);
-      Files.writeString(file, Files.readString(file).replace(VERSION_LIMIT, ""));
+      Files.writeString(
+          file, Files.readString(file).replace(getVersion().formatVersionLimit(), ""));
     }
     restartNodes(Release.CURRENT, 1, 2, 3, 5);
-    assertThat(getClusterVersion()).isEqualTo(PreviousRelease.CLUSTER_VERSION);
+    assertThat(getClusterVersion()).isEqualTo(getVersion().clusterVersion);
     restartNodes(Release.CURRENT, 6);
     await().atMost(StockClients.TIMEOUT).until(() -> getClusterVersion() == Versions.LATEST);
 
