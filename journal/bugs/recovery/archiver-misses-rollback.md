@@ -7,5 +7,6 @@
   After its reads, a round confirms that the cut's connection is still open, so no round spans a rollback. Nodes of 0.4.0 need no change for this.
 - **Rejected:** a checksum of only the last entry, since two idle shards can log the same log time at one index. Refusing a cluster whose compared entries are deleted would end the backup after every long outage of the archiver.
 - **Not covered:** a rollback after which retention deletes all those entries before the archiver returns, and one directly after a manifest of 0.4.0. Only the terms are compared then.
+  `BackupContinuityTest.refusesARolledBackClusterAfterALongOutageOfTheArchiver` shows the first, and is expected to fail. A fix needs each shard to keep a random id and the first index of its recent terms in its state.
 - **Cost:** one round trip and about 400 bytes for each point. A failover of the metadata leader repeats the running round.
 - **Test:** `BackupContinuityTest.refusesAClusterOnlyIfItWasRolledBack` and `refusesARolledBackClusterInANewChain`.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import io.verdict.protocol.message.BackupMessage;
+import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.server.backup.archive.Manifest;
 import io.verdict.server.backup.archive.ObjectStore;
 import io.verdict.testkit.simulator.SimulatedDisk;
@@ -13,12 +14,14 @@ import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No restore point follows a gap in the store, or joins two histories of the cluster. */
 class BackupContinuityTest extends BackupFixture {
@@ -124,6 +127,32 @@ class BackupContinuityTest extends BackupFixture {
 
     Scenario second = startFromCopies(copies);
     commitKeys(second, "new", 8);
+
+    assertThatThrownBy(
+            new SimulatedArchiver(second.context, second.cluster, store, "archiver")::createPoint)
+        .hasMessageContaining("rolled back");
+  }
+
+  /**
+   * The metadata has not changed since the copies, and the other logs have lost the chain's end.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "archiver-misses-rollback: retention has deleted the entries that differ",
+      withExceptions = AssertionError.class)
+  void refusesARolledBackClusterAfterALongOutageOfTheArchiver() {
+    scenario.performOperation(
+        new AdminOperation.ConfigureTopic(
+            TOPIC, Map.of("retention.bytes", "1024", "segment.bytes", "1024"), List.of()));
+    scenario.runFor(ofSeconds(5));
+    List<SimulatedNode.Backup> copies =
+        cluster.nodes.stream().map(SimulatedNode::createBackup).toList();
+    commitKey(TOPIC, "lost");
+    archiver.createPoint();
+
+    Scenario second = startFromCopies(copies);
+    commitKeys(second, "new", 600);
+    second.runFor(ofSeconds(40));
 
     assertThatThrownBy(
             new SimulatedArchiver(second.context, second.cluster, store, "archiver")::createPoint)

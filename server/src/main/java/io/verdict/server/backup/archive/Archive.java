@@ -103,10 +103,18 @@ public record Archive(ObjectStore store) {
   /** Returns null if the chain ends before {@code id}. */
   public @Nullable Manifest findManifest(PointId id) throws IOException {
     byte[] contents = store.getObject(getManifestPath(id));
-    return contents == null
-        ? null
-        : checkId(
-            id, decodeObject(getManifestPath(id), ByteBuffer.wrap(contents), MANIFEST_FORMAT));
+    return contents == null ? null : checkId(id, decodeManifest(getManifestPath(id), contents));
+  }
+
+  private static Manifest decodeManifest(String path, byte[] contents) throws IOException {
+    return decodeObject(
+        path, ByteBuffer.wrap(ManifestCompression.decompressManifest(contents)), MANIFEST_FORMAT);
+  }
+
+  /** Release 0.4 cannot read a manifest that {@code isCompressed}. */
+  public static byte[] encodeManifest(Manifest manifest, boolean isCompressed) {
+    byte[] contents = MANIFEST_FORMAT.encodeRecord(manifest);
+    return isCompressed ? ManifestCompression.compressManifest(contents) : contents;
   }
 
   private static Manifest checkId(PointId id, Manifest manifest) throws IOException {
@@ -122,8 +130,8 @@ public record Archive(ObjectStore store) {
    * Returns false if another archiver has written a manifest with that id. It may be repeated after
    * a failure.
    */
-  public boolean writeManifest(Manifest manifest) throws IOException {
-    byte[] contents = MANIFEST_FORMAT.encodeRecord(manifest);
+  public boolean writeManifest(Manifest manifest, boolean isCompressed) throws IOException {
+    byte[] contents = encodeManifest(manifest, isCompressed);
     String path = getManifestPath(manifest.id());
     store.putIfAbsent(path, contents);
     return Arrays.equals(contents, readWrittenObject(path));

@@ -212,6 +212,7 @@ final class ChainWriter {
 
   /** If the store has lost the end of the chain, the next round continues from what remains. */
   private CompletableFuture<Void> writeManifest(@Nullable Manifest previous, Manifest manifest) {
+    boolean isCompressed = source.allowsCompressedManifests();
     AsyncArchive.Call<Boolean> hasPredecessor =
         blocking -> previous == null || blocking.hasManifest(previous);
     return archive
@@ -220,7 +221,7 @@ final class ChainWriter {
               if (!hasPredecessor.runCall(blocking)) {
                 throw new IOException("It has lost the manifest before " + manifest.id());
               }
-              return blocking.writeManifest(manifest);
+              return blocking.writeManifest(manifest, isCompressed);
             })
         .thenCompose(
             isOwn -> {

@@ -22,6 +22,7 @@ import io.verdict.protocol.message.BackupMessage.ReadHead;
 import io.verdict.protocol.message.BackupMessage.ReadKeys;
 import io.verdict.protocol.message.BackupMessage.ReadLogs;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.server.backup.archive.Archive;
 import io.verdict.server.backup.archive.AsyncArchive;
 import io.verdict.server.backup.archive.GroupCopy;
 import io.verdict.server.backup.archive.LogDigest;
@@ -162,10 +163,18 @@ final class CopyRound {
         .thenRun(limiter::endRound);
   }
 
+  /** Its totals include its own size, to within a few bytes. */
   Manifest createManifest() {
-    boolean isRestorable = !hasLaterState && cut.groups().stream().allMatch(this::isComplete);
     Manifest.Totals totals =
         previousTotals.addBytes(objects.stream().mapToLong(DataObject::getSizeBytes).sum());
+    return createManifest(
+        totals.addBytes(
+            Archive.encodeManifest(createManifest(totals), source.allowsCompressedManifests())
+                .length));
+  }
+
+  private Manifest createManifest(Manifest.Totals totals) {
+    boolean isRestorable = !hasLaterState && cut.groups().stream().allMatch(this::isComplete);
     Manifest.Kind pointKind = cut.isFinal() ? Manifest.Kind.FINAL_POINT : Manifest.Kind.POINT;
     return new Manifest(
         id,

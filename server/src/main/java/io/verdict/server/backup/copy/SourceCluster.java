@@ -73,6 +73,11 @@ public final class SourceCluster implements AutoCloseable {
     return new BackupTiming(cluster.getTiming());
   }
 
+  /** From cluster version 5 on, no standby of release 0.4 can follow the cluster. */
+  boolean allowsCompressedManifests() {
+    return cluster.getMetadata().getClusterVersion() >= Versions.V5;
+  }
+
   Origin getOrigin(Cut cut) {
     ClusterDescription description = requireNonNull(cluster.getDescription());
     return new Origin(
