@@ -21,12 +21,20 @@ public final class OffsetsTopic {
         : topic.groupIds()[Math.floorMod(consumerGroupId.hashCode(), topic.groupIds().length)];
   }
 
+  /** Returns whether a record's key is that of a consumer offset. */
+  public static boolean isOffsetKey(ByteBuffer key) {
+    return readKeyType(key) <= 1;
+  }
+
   /**
-   * Returns whether a record's key belongs to a group's membership. Types 0 and 1 are offsets, and
-   * the highest is a coordinator's session checkpoint.
+   * Returns whether a record's key belongs to a group's membership. The highest type is a
+   * coordinator's session checkpoint.
    */
   public static boolean isMembershipKey(@Nullable ByteBuffer key) {
-    int type = key == null || key.remaining() < Short.BYTES ? 0 : key.getShort(key.position());
-    return type > 1 && type < Short.MAX_VALUE;
+    return key != null && !isOffsetKey(key) && readKeyType(key) < Short.MAX_VALUE;
+  }
+
+  private static int readKeyType(ByteBuffer key) {
+    return key.remaining() < Short.BYTES ? 0 : key.getShort(key.position());
   }
 }

@@ -48,7 +48,10 @@ record LossDeclarer(LoopContext context, Replica replica, LossPolicy policy) {
             UnappliedTail.readTail(replica, state).logTimeMillis(),
             /* keyHorizonMillis= */ 0,
             /* handleHorizonMillis= */ 0,
-            List.of(new StateRecord.StartGeneration(policy.generationId())))
+            List.of(
+                policy.keepsKafkaEpochs() && state.isSealed()
+                    ? new StateRecord.StartLosslessGeneration(policy.generationId())
+                    : new StateRecord.StartGeneration(policy.generationId())))
         .encodePayload();
   }
 

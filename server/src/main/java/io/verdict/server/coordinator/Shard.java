@@ -109,7 +109,7 @@ final class Shard implements StateMachine {
   }
 
   void handleRequest(TransactionRequest request) {
-    Decision settled = state.getSettledOutcomes().findDecision(request.id());
+    Decision settled = state.findSettledDecision(request.id());
     if (settled != null && request.requester() instanceof Requester.Partition partition) {
       partition.sendDecision(request.id(), settled, getLogTimeMillis());
       return;

@@ -1,5 +1,7 @@
 package io.verdict.server.node;
 
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.message.LossMessage.Generation;
 import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
@@ -277,12 +279,18 @@ public final class Node {
 
   private LossPolicy createLossPolicy() {
     RestoreMarker marker = directory.getRestoreMarker();
+    Generation generation = Objects.requireNonNull(directory.getGeneration());
     return new LossPolicy(
         marker == null || marker.isLossless()
             ? null
             : new RestorePoint(
                 marker.backupWallClockMillis(), marker.lastTerms(), restoreSettlements),
-        Objects.requireNonNull(directory.getGeneration()).id());
+        generation.id(),
+        // A generation with ancestors is that of a later recovery.
+        marker != null
+            && marker.isLossless()
+            && marker.minClusterVersion() >= Versions.V5
+            && generation.ancestorIds().isEmpty());
   }
 
   private NodeLoop createComponents(int loopIndex, Founding founding) {

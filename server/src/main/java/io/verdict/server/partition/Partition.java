@@ -358,6 +358,9 @@ public final class Partition {
   }
 
   void runMaintenance(long nowNanos) {
+    if (context.cluster().getMetadata().isFenced()) {
+      return; // After an unplanned promotion, no other cluster has the last records.
+    }
     if (topicConfig != null) {
       retention.applyRetention(
           nowNanos / 1_000_000, context.loop().getWallClockMillis(), topicConfig);

@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  * so its view of the log is the applied state plus its own pending writes.
  */
 public final class PartitionLeader {
+  /** The result of {@link #appendChange} in a fenced cluster. */
+  public static final long REFUSED_INDEX = -1;
+
   private static final int MAX_ITEMS_PER_CONTROL_ENTRY = 10_000;
 
   final PartitionDeferrals deferrals;
@@ -60,6 +63,7 @@ public final class PartitionLeader {
   private final ArrayDeque<PartitionTransaction> unmarkedTransactions = new ArrayDeque<>();
   private long nextOffset;
   private long lastWriteIndex;
+  private long lastChangeIndex;
   private boolean isClosed;
   private KeyedLog.OutcomeListener outcomeListener = (transactionId, committed) -> {};
 
@@ -322,9 +326,14 @@ public final class PartitionLeader {
       return;
     }
     long baseOffset = nextOffset;
+    long index = appendChange(request.encodeEntry(sequence, baseOffset, leaderEpoch));
+    if (index == REFUSED_INDEX) {
+      request.refuse(ErrorCode.NO_QUORUM);
+      return;
+    }
     int recordCount = RecordBatches.getRecordCount(request.batch());
     nextOffset += recordCount;
-    lastWriteIndex = replica.appendEntry(request.encodeEntry(sequence, baseOffset, leaderEpoch));
+    lastWriteIndex = index;
     SequenceState sequenceState =
         request.kind().isSequenced()
             ? SequenceState.advanceState(
@@ -348,10 +357,40 @@ public final class PartitionLeader {
             sequenceState));
   }
 
-  private ErrorCode getAppendError(WriteRequest request) {
-    if (context.cluster().getMetadata().isFenced()) {
-      return ErrorCode.NO_QUORUM;
+  /**
+   * Appends an entry that adds or removes records, and returns its index or {@link #REFUSED_INDEX}.
+   * Other entries only follow from earlier ones and from the shards' decisions, so a standby that
+   * lacks them derives them again.
+   */
+  public long appendChange(byte[] payload) {
+    if (!isFenced()) {
+      lastChangeIndex = replica.appendEntry(payload);
+      return lastChangeIndex;
     }
+    return isAllowedWhileFenced(payload) ? replica.appendEntry(payload) : REFUSED_INDEX;
+  }
+
+  /** Groups must be able to form, and the log start offset to follow segments that are gone. */
+  private boolean isAllowedWhileFenced(byte[] payload) {
+    if (ControlEntry.isControlEntry(payload)) {
+      return ControlEntry.decodeEntry(payload) instanceof ControlEntry.DeleteRecords deletion
+          && deletion.endOffset() <= cleaner.getDeletedEndOffset();
+    }
+    WriteEntry write = new WriteEntry(payload);
+    return write.getKind() == WriteKind.KEYED && !KeyedLog.hasConsumerOffset(write.getBatch());
+  }
+
+  /** Returns whether a standby has replaced this cluster. */
+  public boolean isFenced() {
+    return context.cluster().getMetadata().isFenced();
+  }
+
+  /** Returns whether the cluster is fenced, and every change from before the fence is applied. */
+  public boolean hasAppliedLastChange() {
+    return isFenced() && replica.getAppliedIndex() >= lastChangeIndex;
+  }
+
+  private ErrorCode getAppendError(WriteRequest request) {
     if (request.kind().isTransactional()) {
       PartitionTransaction transaction = state.findTransaction(request.transactionId());
       if (transaction != null && transaction.sizeBytes > Limits.MAX_TRANSACTION_BYTES) {

@@ -2,11 +2,9 @@ package io.verdict.server.backup.source;
 
 import static java.util.Objects.requireNonNull;
 
-import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.BackupMessage.GetLogEnds;
 import io.verdict.protocol.message.BackupMessage.LogBounds;
 import io.verdict.protocol.message.BackupMessage.LogEnds;
-import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.server.partition.Broker;
 import io.verdict.server.partition.Partition;
@@ -17,7 +15,7 @@ import java.util.function.Consumer;
 import org.agrona.collections.MutableInteger;
 
 /** Reports the applied indexes of the partitions that one event loop leads. */
-public record LogEndReporter(int nodeId, Broker broker, ClusterMetadata metadata) {
+public record LogEndReporter(int nodeId, Broker broker) {
   public void reportEnds(Connection connection, GetLogEnds request) {
     List<LogBounds> logs = new ArrayList<>();
     MutableInteger pendingCount = new MutableInteger(request.minEpochsByGroupId().size());
@@ -44,15 +42,9 @@ public record LogEndReporter(int nodeId, Broker broker, ClusterMetadata metadata
               if (partition == null
                   || !partition.isLeader()
                   || partition.getLeaderEpoch() < minEpoch
-                  || (request.awaitsFence() && !metadata.isFenced())) {
+                  || (request.awaitsFence()
+                      && !requireNonNull(partition.getLeader()).hasAppliedLastChange())) {
                 completePartition.accept(false);
-              } else if (request.awaitsFence()) {
-                requireNonNull(partition.getLeader())
-                    .runAfterPendingWrites(
-                        error ->
-                            partition.runAfterDeferredCommits(
-                                isReady ->
-                                    completePartition.accept(isReady && error == ErrorCode.NONE)));
               } else if (request.awaitsDeferredCommits()) {
                 partition.runAfterDeferredCommits(completePartition);
               } else {

@@ -71,7 +71,7 @@ public final class LogServer {
           .register(
               GetLogEnds.class,
               new LogEndReporter(
-                      context.identity().nodeId(), broker, context.cluster().getMetadata())
+                      context.identity().nodeId(), broker)
                   ::reportEnds);
     }
   }

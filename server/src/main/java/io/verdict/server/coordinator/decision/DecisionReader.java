@@ -65,7 +65,11 @@ public final class DecisionReader {
       return;
     }
     pendingCount++;
-    log.confirmLeadership(() -> reportStates(connection, request));
+    if (state.isSealed()) {
+      reportStates(connection, request); // No successor can have a further decision.
+    } else {
+      log.confirmLeadership(() -> reportStates(connection, request));
+    }
   }
 
   /** The entry must name the transaction, because a restore reuses the indexes of lost entries. */
@@ -190,7 +194,7 @@ public final class DecisionReader {
     for (int index = 0; index < decisions.size(); index++) {
       TransactionId id = request.transactionIds().get(index);
       LoggedDecision logged = decisions.get(index);
-      Decision settled = state.getSettledOutcomes().findDecision(id);
+      Decision settled = state.findSettledDecision(id);
       states.add(settled != null ? toState(settled) : toState(logged));
       if (isOutcomeLost(id, logged)) {
         lostIndexes.add(index);

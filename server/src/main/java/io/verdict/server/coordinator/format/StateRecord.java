@@ -145,8 +145,16 @@ public sealed interface StateRecord {
   record StartGeneration(long generationId) implements StateRecord {}
 
   /**
-   * The last decision of a fenced cluster precedes this record. Only a {@link StartGeneration}
-   * admits further ones.
+   * Replaces {@link StartGeneration} after a promotion that has lost nothing, from cluster version
+   * 5. The epochs of Kafka producers stay open, because Flink cannot write the transaction of a
+   * completed checkpoint again.
+   */
+  @Tag(47)
+  record StartLosslessGeneration(long generationId) implements StateRecord {}
+
+  /**
+   * The last decision of a fenced cluster precedes this record. Only a new generation admits
+   * further ones.
    */
   @Tag(45)
   record Seal() implements StateRecord {}

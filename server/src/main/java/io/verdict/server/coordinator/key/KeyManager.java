@@ -184,6 +184,10 @@ public final class KeyManager {
   }
 
   private void runRequest(Connection connection, KeyRequest request) {
+    if (state.isSealed()) {
+      answerFromSealedStore(connection, request);
+      return;
+    }
     ErrorCode error = log.getQueryError();
     if (error != ErrorCode.NONE) {
       connection.send(createRefusal(request.requestId(), error));
@@ -206,6 +210,41 @@ public final class KeyManager {
                 endRequest(request);
               });
         });
+  }
+
+  /** A stored commit or closure is final, but the standby may have committed any other key. */
+  private void answerFromSealedStore(Connection connection, KeyRequest request) {
+    if (!log.budgets.queries().tryReserveBytes(RequestBudgets.QUERY_BYTES)) {
+      connection.send(createRefusal(request.requestId(), ErrorCode.OVERLOADED));
+      endRequest(request);
+      return;
+    }
+    readKey(
+        request.key(),
+        record -> {
+          log.budgets.queries().releaseBytes(RequestBudgets.QUERY_BYTES);
+          if (record == null || record.logIndex() == 0) {
+            connection.send(createRefusal(request.requestId(), ErrorCode.NO_QUORUM));
+          } else if (!refuseUnprovenAnswer(connection, request, record)) {
+            connection.send(createStatus(request.requestId(), record));
+          }
+          endRequest(request);
+        });
+  }
+
+  /** Returns whether it has sent a refusal, because {@code record} is no answer to the request. */
+  private boolean refuseUnprovenAnswer(
+      Connection connection, KeyRequest request, @Nullable KeyRecord record) {
+    ErrorCode error = getKeyError(request, record);
+    if (error != ErrorCode.NONE) {
+      connection.send(
+          createRefusal(
+              request.requestId(),
+              !request.hasCreationTime() && error == ErrorCode.OUTCOME_LOST
+                  ? ErrorCode.UNKNOWN_PRODUCER
+                  : error));
+    }
+    return error != ErrorCode.NONE;
   }
 
   private void endRequest(KeyRequest request) {
@@ -280,16 +319,10 @@ public final class KeyManager {
       Connection connection, KeyRequest request, @Nullable KeyRecord record) {
     String key = request.key();
     boolean hasHandle = request.handleLogTimeMillis() != ResolveKey.NO_HANDLE;
-    ErrorCode error = getKeyError(request, record);
     if (record != null && record.logIndex() == 0) {
       log.runAfterCommit(() -> handleRequest(connection, request));
-    } else if (error != ErrorCode.NONE) {
-      connection.send(
-          createRefusal(
-              request.requestId(),
-              !request.hasCreationTime() && error == ErrorCode.OUTCOME_LOST
-                  ? ErrorCode.UNKNOWN_PRODUCER
-                  : error));
+    } else if (refuseUnprovenAnswer(connection, request, record)) {
+      return;
     } else if (record == null && !canReportUnusedKey()) {
       connection.send(createRefusal(request.requestId(), ErrorCode.NO_QUORUM));
     } else if (!request.resolve()) {

@@ -1,5 +1,6 @@
 package io.verdict.server.coordinator.state;
 
+import java.util.function.LongPredicate;
 import static io.verdict.protocol.InvariantViolation.check;
 
 import com.google.common.math.LongMath;
@@ -291,9 +292,9 @@ public final class ShardState {
     } else if (record instanceof StateRecord.SettleTransactions settlement) {
       settledOutcomes.addRecord(settlement);
     } else if (record instanceof StateRecord.StartGeneration generation) {
-      generationId = generation.generationId();
-      isSealed = false;
-      closeAllEpochs();
+      startGeneration(generation.generationId(), producerId -> true);
+    } else if (record instanceof StateRecord.StartLosslessGeneration generation) {
+      startGeneration(generation.generationId(), this::isClosedByEveryPromotion);
     } else if (record instanceof StateRecord.Seal) {
       isSealed = true;
     } else if (record instanceof StateRecord.DeclareKeyCutover cutover) {
@@ -350,12 +351,24 @@ public final class ShardState {
     lastProducerId += SKIPPED_PRODUCER_IDS / shardCount * shardCount;
     lastRetiredProducerId = lastProducerId;
     outbox.skipChanges();
-    closeAllEpochs();
+    closeEpochs(producerId -> true);
   }
 
-  private void closeAllEpochs() {
+  private void startGeneration(long id, LongPredicate closesProducer) {
+    generationId = id;
+    isSealed = false;
+    closeEpochs(closesProducer);
+  }
+
+  /** A Kafka producer uses only its home shard, and only that shard tracks its epoch. */
+  private boolean isClosedByEveryPromotion(long producerId) {
+    return !registry.isTracked(producerId);
+  }
+
+  private void closeEpochs(LongPredicate closesProducer) {
     // The map's order differs between replicas, and the outbox must not.
     openEpochs.values().stream()
+        .filter(epoch -> closesProducer.test(epoch.getProducerId()))
         .sorted(Comparator.comparingLong(ProducerEpoch::getProducerId))
         .toList()
         .forEach(
@@ -470,8 +483,14 @@ public final class ShardState {
     return lossHistory;
   }
 
-  public SettledOutcomes getSettledOutcomes() {
-    return settledOutcomes;
+  /**
+   * Returns the outcome that partitions get in place of the logged one, or null. A sealed shard logs
+   * no abort, so its partitions get the one that the standby will log.
+   */
+  public @Nullable Decision findSettledDecision(TransactionId id) {
+    return isSealed && isUndecided(id) && isClosedByEveryPromotion(id.producerId())
+        ? SettledOutcomes.ABORT
+        : settledOutcomes.findDecision(id);
   }
 
   public WithheldOutcomes getWithheldOutcomes() {

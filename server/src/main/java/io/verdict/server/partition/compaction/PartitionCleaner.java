@@ -81,13 +81,18 @@ public final class PartitionCleaner {
    */
   public void logDeletedSegments() {
     if (leader.isActive()
-        && !partition.getTopicConfig().isCompacted()
-        && !log.hasChunks()
-        && partition.getFirstWriteOffset() > log.getStartOffset()
+        && getDeletedEndOffset() > log.getStartOffset()
         && pendingEntries.isEmpty()) {
       // One entry at a time needs no budget, whose refusal would recurse without end.
-      appendDeletion(partition.getFirstWriteOffset(), error -> logDeletedSegments());
+      appendDeletion(getDeletedEndOffset(), error -> logDeletedSegments());
     }
+  }
+
+  /** Returns an offset below which this replica has no record. */
+  public long getDeletedEndOffset() {
+    return partition.getTopicConfig().isCompacted() || log.hasChunks()
+        ? log.getStartOffset()
+        : partition.getFirstWriteOffset();
   }
 
   void appendChunk(LongFunction<ControlEntry> entryFactory, Consumer<ErrorCode> callback) {
@@ -144,7 +149,11 @@ public final class PartitionCleaner {
       return;
     }
     long expectedIndex = replica.getLastIndex() + 1;
-    long index = replica.appendEntry(entryFactory.apply(expectedIndex).encodeEntry());
+    long index = leader.appendChange(entryFactory.apply(expectedIndex).encodeEntry());
+    if (index == PartitionLeader.REFUSED_INDEX) {
+      callback.accept(ErrorCode.NO_QUORUM);
+      return;
+    }
     InvariantViolation.check(
         index == expectedIndex, "Entry has index=%d, expected %d", index, expectedIndex);
     pendingEntries.add(new PendingEntry(index, getTimeMillis(), callback));

@@ -1,5 +1,8 @@
 package io.verdict.server.partition.write;
 
+import io.verdict.protocol.metadata.OffsetsTopic;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.protocol.transaction.TransactionId;
@@ -75,6 +78,22 @@ public final class KeyedLog {
   /** Sets the listener that learns the outcome of each transactional batch after it is applied. */
   public void setOutcomeListener(OutcomeListener listener) {
     leader.setOutcomeListener(listener);
+  }
+
+  /** Returns whether the fence of a replaced cluster would refuse {@code batch}. */
+  public boolean isRefusedByFence(byte[] batch) {
+    return leader.isFenced() && hasConsumerOffset(ByteBuffer.wrap(batch));
+  }
+
+  /** Returns whether {@code batch} commits or deletes a consumer offset. */
+  public static boolean hasConsumerOffset(ByteBuffer batch) {
+    return RecordBatches.findRecord(
+            batch,
+            record -> {
+              ByteBuf key = record.getKey();
+              return key != null && OffsetsTopic.isOffsetKey(key.nioBuffer());
+            })
+        != null;
   }
 
   /** Returns the offset that the next appended record will get. */

@@ -118,7 +118,7 @@ public final class OffsetsLog {
   /**
    * Returns one batch if {@code isAtomic}, and none without records. The caller must append them.
    *
-   * @throws ApiException if the records exceed a size limit
+   * @throws ApiException if the records exceed a size limit, or change offsets in a fenced cluster
    */
   public List<byte[]> encodeBatches(
       List<CoordinatorRecord> records, boolean isAtomic, long timestampMillis) {
@@ -129,6 +129,11 @@ public final class OffsetsLog {
       List<EncodedRecord> encodedPart = encodeRecords(part);
       encoded.addAll(encodedPart);
       batches.add(encodeBatch(encodedPart, timestampMillis));
+    }
+    if (batches.stream().anyMatch(log::isRefusedByFence)) {
+      // Clients retry this error without leaving their coordinator, so their polls continue.
+      throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
+          "The cluster is fenced, because a standby has replaced it");
     }
     budget.admitRecords(encoded);
     encoded.forEach(budget::trackRecord);
