@@ -1,0 +1,10 @@
+# A planned promotion lost a completed Flink checkpoint
+
+- **Found by:** an independent tester of the backups.
+- **Showed:** the fence fell between a sink's flush and its commit. The command printed "Nothing is lost", the checkpoint completed, and the restored job lacked 190 of 1,500 records.
+- **Cause:** the standby closed every producer epoch, as after a recovery. A recovery must, because a partition may lack acknowledged writes. The final restore point has them all.
+- **Fix:** after a lossless promotion, each shard logs `StartLosslessGeneration`, which leaves the epochs of Kafka producers open. Their transactions continue on the standby, as after a restart.
+  Native epochs still close, because the fenced primary's readers pass native transactions.
+- **Rejected:** refusing the promotion while a transaction is open. A running Flink job always has one, and a check without a race would need a second, revocable fence.
+- **Cost:** the record needs cluster version 5. At version 4 the standby still aborts those transactions, and the command says so.
+- **Tests:** `FencedPrimaryTest.stockTransactionCommitsAfterAPlannedPromotion` and `stockTransactionNeverCommitsAfterAnUnplannedPromotion`.
