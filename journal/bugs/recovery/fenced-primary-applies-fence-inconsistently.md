@@ -17,5 +17,6 @@
 
 A Kafka producer's open transaction still stops the primary's readers at its first record. After a planned promotion that is necessary: the standby [may commit it](planned-promotion-loses-flink-checkpoint.md),
 and a reader that had passed it would skip its records there. After an unplanned promotion it could be aborted, but the fence does not say which kind it is. `verdict log dump` reads the later records.
+`readersPassAStockTransactionThatAnUnplannedPromotionAborted` is expected to fail. No fix was built; one needs a flag in `FenceCluster` and `SetFenced`.
 
 A cluster that never had a consumer group has no offsets topic, and cannot create one after its fence.

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.common.util.concurrent.RateLimiter;
 import io.verdict.client.ClusterLoss;
 import io.verdict.client.internal.ClientConfig;
+import io.verdict.protocol.net.Versions;
 import io.verdict.runtime.FileDisk;
 import io.verdict.server.backup.archive.Archive;
 import io.verdict.server.backup.archive.ArchiveException;
@@ -80,8 +81,22 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
       String standby,
       @JsonUnwrapped PointReport point,
       boolean lossless,
+      boolean keepsKafkaTransactions,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean primaryFenced) {
+    PromotionReport(String standby, RestoredCluster cluster, @Nullable Boolean primaryFenced) {
+      this(
+          standby,
+          new PointReport(cluster.point()),
+          cluster.isLossless(),
+          cluster.isLossless() && cluster.metadata().getClusterVersion() >= Versions.V5,
+          primaryFenced);
+    }
+
     String formatText() {
+      String losslessText =
+          keepsKafkaTransactions
+              ? "Nothing is lost."
+              : "Nothing is lost except the open transactions of Kafka producers, such as those of a Flink checkpoint, which cluster version 4 aborts.";
       String fence =
           primaryFenced == null
               ? ""
@@ -94,7 +109,7 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
               point.point(),
               point.time(),
               fence,
-              lossless ? "Nothing is lost." : ClusterLoss.ACKNOWLEDGEMENT_NOTICE);
+              lossless ? losslessText : ClusterLoss.ACKNOWLEDGEMENT_NOTICE);
     }
   }
 
@@ -265,9 +280,7 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
                   new StandbyNode(archive, target, standbyName, printer).followArchive());
     }
 
-    var report =
-        new PromotionReport(
-            standbyName, new PointReport(cluster.point()), cluster.isLossless(), null);
+    var report = new PromotionReport(standbyName, cluster, /* primaryFenced= */ null);
     output.printReport(report, () -> report.formatText() + " Start node %d.".formatted(nodeId));
   }
 
@@ -307,9 +320,10 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
         }
       }
 
-      var report =
-          new PromotionReport(
-              standbyName, new PointReport(point), promotion.isLossless(), isFenced);
+      RestoredCluster cluster =
+          runtime.runTask(
+              () -> new MetadataReader(archive).readCluster(point, promotion.isLossless()));
+      var report = new PromotionReport(standbyName, cluster, isFenced);
       output.printReport(report, report::formatText);
     }
   }

@@ -25,6 +25,7 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a fenced primary still does, and what becomes of the work that was open at its fence. */
 class FencedPrimaryTest extends BackupFixture {
@@ -73,6 +74,26 @@ class FencedPrimaryTest extends BackupFixture {
 
     assertThat(commitStockTransaction(promoted, stockProducer)).isNotEqualTo(Errors.NONE);
     assertThat(readRecords(promoted, STOCK_PARTITION.topic())).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "fenced-primary-applies-fence-inconsistently: a fence does not name its promotion",
+      withExceptions = BlockedReadersError.class)
+  void readersPassAStockTransactionThatAnUnplannedPromotionAborted() {
+    writeStockTransaction();
+    standby.promoteStandby(/* isPlanned= */ false);
+    scenario.waitUntil(Duration.ofSeconds(30), () -> cluster.getMetadata().isFenced());
+
+    scenario.runFor(Duration.ofMinutes(11));
+
+    if (getLeader(scenario, STOCK_PARTITION.topic()).getLastStableOffset() == 0) {
+      throw new BlockedReadersError();
+    }
+  }
+
+  private static final class BlockedReadersError extends AssertionError {
+    private static final long serialVersionUID = 1;
   }
 
   @Test

@@ -9,4 +9,5 @@ import org.jspecify.annotations.Nullable;
  * @param generationId the generation of the latest recovery, or 0
  * @param keepsKafkaEpochs whether that generation is a lossless promotion of cluster version 5
  */
-public record LossPolicy(@Nullable RestorePoint restorePoint, long generationId, boolean keepsKafkaEpochs) {}
+public record LossPolicy(
+    @Nullable RestorePoint restorePoint, long generationId, boolean keepsKafkaEpochs) {}

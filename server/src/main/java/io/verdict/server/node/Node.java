@@ -1,10 +1,9 @@
 package io.verdict.server.node;
 
-import io.verdict.protocol.net.Versions;
-import io.verdict.protocol.message.LossMessage.Generation;
 import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.LossMessage.Generation;
 import io.verdict.protocol.message.NodeMessage.Founding;
 import io.verdict.protocol.message.TunnelMessage;
 import io.verdict.protocol.metadata.BrokerMetadata;
@@ -12,6 +11,7 @@ import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.routing.TunnelAcceptor;
 import io.verdict.protocol.timing.NodeTiming;
 import io.verdict.runtime.KeyValueStore;

@@ -70,9 +70,7 @@ public final class LogServer {
           .dispatcher()
           .register(
               GetLogEnds.class,
-              new LogEndReporter(
-                      context.identity().nodeId(), broker)
-                  ::reportEnds);
+              new LogEndReporter(context.identity().nodeId(), broker)::reportEnds);
     }
   }
 

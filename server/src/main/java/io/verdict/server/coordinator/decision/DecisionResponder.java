@@ -92,8 +92,7 @@ public final class DecisionResponder {
 
   void pushOutcome(TransactionId id, Decision decision, int[] participantGroupIds) {
     boolean isCommitted =
-        Objects.requireNonNullElse(state.findSettledDecision(id), decision)
-            .isCommitted();
+        Objects.requireNonNullElse(state.findSettledDecision(id), decision).isCommitted();
     for (int groupId : participantGroupIds) {
       brokers.pushOutcome(groupId, id, isCommitted);
     }

@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SettledOutcomes {
   private static final Decision COMMIT = new Decision.Commit(Decision.UNKNOWN_INDEX);
-  static final Decision ABORT =
-      new Decision.Abort(AbortReason.FENCED, Decision.UNKNOWN_INDEX);
+  static final Decision ABORT = new Decision.Abort(AbortReason.FENCED, Decision.UNKNOWN_INDEX);
 
   private final List<SettleTransactions> records = new ArrayList<>();
   private final Map<TransactionId, Decision> decisions = new HashMap<>();

@@ -1,6 +1,5 @@
 package io.verdict.server.coordinator.state;
 
-import java.util.function.LongPredicate;
 import static io.verdict.protocol.InvariantViolation.check;
 
 import com.google.common.math.LongMath;
@@ -26,6 +25,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -484,8 +484,8 @@ public final class ShardState {
   }
 
   /**
-   * Returns the outcome that partitions get in place of the logged one, or null. A sealed shard logs
-   * no abort, so its partitions get the one that the standby will log.
+   * Returns the outcome that partitions get in place of the logged one, or null. A sealed shard
+   * logs no abort, so its partitions get the one that the standby will log.
    */
   public @Nullable Decision findSettledDecision(TransactionId id) {
     return isSealed && isUndecided(id) && isClosedByEveryPromotion(id.producerId())

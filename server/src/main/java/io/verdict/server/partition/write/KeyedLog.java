@@ -1,9 +1,8 @@
 package io.verdict.server.partition.write;
 
-import io.verdict.protocol.metadata.OffsetsTopic;
 import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.PartitionLeader;
@@ -14,6 +13,7 @@ import io.verdict.server.partition.log.KeyedRecords.UnstableBatch;
 import io.verdict.server.partition.log.PartitionState;
 import io.verdict.server.partition.log.WriteEntry;
 import io.verdict.server.partition.log.WriteKind;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
