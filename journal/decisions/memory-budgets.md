@@ -143,6 +143,6 @@ The joining members of classic groups had a limit per coordinator that was outsi
 | `PRODUCER_CHECKS`\* | 320 bytes per active producer and event loop | 1/16 | An idle producer is forgotten, or a new one gets `OVERLOADED`. |
 | `REMOTE_CLIENTS`\* | 160 bytes per producer and event loop that a gateway has connected | 1/32 | A new producer's requests are dropped, and resent. |
 | `FORWARDED_MESSAGES`\* | what a gateway cannot send yet | 1/16, and 16 MiB per connection | The message is dropped, and resent. |
-| `SENT_VOTES`\*, `SHARD_MESSAGES` | a broker's undecided votes, and its unsent votes and inquiries | 1/16, 1/32 | The message is dropped, and resent. |
+| `SENT_VOTES`\*, `SHARD_MESSAGES` | a broker's undecided votes, and its unsent votes and inquiries | 1/16, 1/32 | The message is dropped, and resent; an inquiry from 7/8 of the budget. |
 | `VOTE_TALLIES`\* | a controller's commits that lack a vote | 1/8 | The oldest is dropped, and resent. |
 | `QUERIES`, `INQUIRERS`\* | 512 bytes per other request to a shard, and per waiting partition | 1/16, 1/32; half of that for one shard | `OVERLOADED`; partitions ask again |

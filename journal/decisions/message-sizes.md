@@ -41,4 +41,4 @@ and the simulator throws if one is missing. The bounds below were found by readi
 
 ## Not bounded
 
-The entries that a recovery or a restore writes were not examined to the end. `SettleTransactions` names all open transactions of a shard's producers in one record, at about 12 bytes each.
+The entries that a recovery or a restore writes were not examined to the end. `SettleTransactions` names a shard's unproven commits in one record, at about 12 bytes each, so it would need over a million of them.

@@ -143,7 +143,9 @@ public final class BrokerProcess {
           @Override
           public void send(Message message) {
             if (message instanceof ProbeBacklog probe) {
-              deliverMessage(BrokerProcess.this, new BacklogReport(probe.messageCount(), false));
+              if (fixture.shard.answersProbes) {
+                deliverMessage(BrokerProcess.this, new BacklogReport(probe.messageCount(), false));
+              }
             } else {
               fixture.shard.receiveMessage(BrokerProcess.this, message);
             }

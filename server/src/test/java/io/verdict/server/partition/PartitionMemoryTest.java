@@ -200,6 +200,19 @@ class PartitionMemoryTest {
   }
 
   @Test
+  void queuedInquiriesLeaveRoomForVotes() {
+    fixture.restartWithLimit(MemoryUse.SHARD_MESSAGES, 8_192);
+    fixture.shard.answersProbes = false;
+    for (int count = 0; count < 200; count++) {
+      producer.writeValues("open");
+    }
+
+    producer.pingForMillis(10_000);
+
+    assertThat(fixture.getLeaderNode().getUsedBytes(MemoryUse.SHARD_MESSAGES)).isEqualTo(7_168);
+  }
+
+  @Test
   void abortedBatchesNeverFillTheBudget() {
     fixture.restartWithLimit(MemoryUse.OPEN_TRANSACTIONS, 20_000);
     for (int count = 0; count < 2_000; count++) {

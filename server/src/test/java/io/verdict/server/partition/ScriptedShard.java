@@ -29,6 +29,7 @@ public final class ScriptedShard {
   public final Map<ProducerEpoch, ErrorCode> producerErrors = new HashMap<>();
   public final ScriptedControllers controllers = new ScriptedControllers(this);
   public boolean isReachable = true;
+  boolean answersProbes = true;
 
   /** The producers whose epoch 1 is in every list. */
   public long[] listedProducerIds = {};

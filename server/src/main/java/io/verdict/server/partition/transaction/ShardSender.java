@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardSender implements ClusterView.Listener {
 
+  /** A wide transaction has an inquiry for each partition, which must not displace the votes. */
+  private static final double MAX_INQUIRY_USAGE = 7.0 / 8;
+
   /** Each kind has its own queue per shard, so that a backlog of commits delays no abort. */
   enum Kind {
     VOTE,
@@ -108,7 +111,10 @@ public final class ShardSender implements ClusterView.Listener {
       queues.put(route, queue);
       queuedRoutes.add(route);
     }
-    if (queueBudget.tryReserveBytes(request.getSizeBytes())) {
+    boolean isAdmitted =
+        kind == Kind.VOTE
+            || queueBudget.getUsedBytes() < queueBudget.getLimitBytes() * MAX_INQUIRY_USAGE;
+    if (isAdmitted && queueBudget.tryReserveBytes(request.getSizeBytes())) {
       Request replaced = queue.put(request.getKey(), request);
       if (replaced != null) {
         queueBudget.releaseBytes(replaced.getSizeBytes());
