@@ -1,5 +1,7 @@
 package io.verdict.cli;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -110,7 +112,7 @@ class ClientCommandsIT {
   @Test
   @ExpectedToFail(
       value = "unknown-without-handle: a handle needs the cluster id",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void givesAHandleForAKeyIfNoProducerOpens() throws IOException {
     String output =
         TestCluster.runCommand(
@@ -121,7 +123,7 @@ class ClientCommandsIT {
                 "--bootstrap-server=127.0.0.1:" + FreePorts.reserveRange(1))
             .output();
 
-    assertThat(output).contains("UNKNOWN", "key1-");
+    assertAll(() -> assertThat(output).contains("UNKNOWN", "key1-"));
   }
 
   @Test

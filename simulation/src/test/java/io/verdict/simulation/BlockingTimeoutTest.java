@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -99,9 +101,10 @@ class BlockingTimeoutTest {
   @Test
   @ExpectedToFail(
       value = "short-timeout-aborts-commit-early: a broker takes it for a retried attempt",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void stalledCommitWithAShortTimeoutBlocksOthersAndCommits() {
-    assertThat(commitWithStalledWrite(8_000)).isInstanceOf(Committed.class);
+    var actual = commitWithStalledWrite(8_000);
+assertAll(() -> assertThat(actual).isInstanceOf(Committed.class));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.ClusterLoss;
@@ -94,7 +96,7 @@ class ClientWitnessTest {
   @Test
   @ExpectedToFail(
       value = "known-plain-rollback: without a witness, a rollback is identical to a restart",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void lostCommitIsNotAbortedWithoutAWitness() {
     var producer = clients.openProducer(null);
     ClusterCopy copies = ClusterCopy.copyNodes(scenario);
@@ -108,13 +110,14 @@ class ClientWitnessTest {
 
     var outcome = new OutcomeClients(scenario).admin.resolveOutcomeAsync(handle);
     scenario.waitUntil(Duration.ofSeconds(30), outcome::isDone);
-    assertThat(outcome.isCompletedExceptionally() || outcome.join() instanceof Committed).isTrue();
+    var actual = outcome.isCompletedExceptionally() || outcome.join() instanceof Committed;
+assertAll(() -> assertThat(actual).isTrue());
   }
 
   @Test
   @ExpectedToFail(
       value = "client-keeps-rolled-back-metadata: a silent connection counts as a source",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void runningClientReplacesItsMetadataWhileAFormerConnectionSeemsOpen() {
     ClusterCopy copies = ClusterCopy.copyNodes(scenario);
     startNodes();
@@ -131,8 +134,9 @@ class ClientWitnessTest {
         .forEach(SimulatedNode::startProcess);
     scenario.runFor(Duration.ofSeconds(20));
 
-    assertThat(clients.waitFor(clients.admin.listTopicsAsync()))
-        .noneMatch(name -> name.startsWith("lost-"));
+    var actual = clients.waitFor(clients.admin.listTopicsAsync());
+assertAll(() -> assertThat(actual)
+        .noneMatch(name -> name.startsWith("lost-")));
   }
 
   /** The scenario's own clients would be witnesses too. */

@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -195,7 +197,7 @@ class ConflictingHistoryTest {
   @Test
   @ExpectedToFail(
       value = "isolated-late-brokers-acknowledge-writes: a restore looks like a controller outage",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void isolatedBrokersThatMissedTheRestoreAcknowledgeNothing() {
     int groupId = cluster.getMetadata().getTopic("outcomes").groupIds()[0];
     SimulatedNode leader = cluster.findLeader(groupId);
@@ -218,7 +220,7 @@ class ConflictingHistoryTest {
                     new TopicPartition("outcomes", 0),
                     MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]))));
 
-    assertThat(error).isNotEqualTo(Errors.NONE);
+    assertAll(() -> assertThat(error).isNotEqualTo(Errors.NONE));
   }
 
   @Test

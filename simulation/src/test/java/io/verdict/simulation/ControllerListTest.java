@@ -1,5 +1,8 @@
 package io.verdict.simulation;
 
+import java.util.concurrent.CompletableFuture;
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -59,18 +62,19 @@ class ControllerListTest {
   @Test
   @ExpectedToFail(
       value = "shorter-list-hides-leaders: a node subscribes only to the listed controllers",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void seesEveryQuorumWithAShorterList() {
     restartWithThreeControllers(0);
 
     ClusterView cluster = scenario.cluster.nodes.get(0).getLoops().get(0).context().cluster();
-    assertThat(listElectedGroupIds()).allMatch(cluster::hasQuorum);
+    var actual = listElectedGroupIds();
+assertAll(() -> assertThat(actual).allMatch(cluster::hasQuorum));
   }
 
   @Test
   @ExpectedToFail(
       value = "shorter-list-hides-leaders: a leader replicates only to the listed controllers",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void everyLogHasALeaderWhileTheLastRemainingControllerRestarts() {
     restartWithThreeControllers(0);
     restartWithThreeControllers(1);
@@ -81,13 +85,14 @@ class ControllerListTest {
     scenario.runFor(Duration.ofSeconds(10));
 
     ClusterView cluster = scenario.cluster.brokers.get(0).getLoops().get(0).context().cluster();
-    assertThat(listElectedGroupIds()).allMatch(cluster::hasQuorum);
+    var actual = listElectedGroupIds();
+assertAll(() -> assertThat(actual).allMatch(cluster::hasQuorum));
   }
 
   @Test
   @ExpectedToFail(
       value = "shorter-list-hides-leaders: a client adopts the list of one node",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void clientWithAShorterListLooksUpKeys() {
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       restartWithThreeControllers(nodeId);
@@ -101,7 +106,8 @@ class ControllerListTest {
         IntStream.range(0, 20).mapToObj(index -> admin.lookupKeyAsync("order-" + index)).toList();
     scenario.runFor(Duration.ofSeconds(10));
 
-    assertThat(lookups).allSatisfy(lookup -> assertThat(lookup).isCompleted());
+    assertAll(() -> assertThat(lookups).allMatch(CompletableFuture::isDone));
+assertThat(lookups).noneMatch(CompletableFuture::isCompletedExceptionally);
   }
 
   private List<Integer> listElectedGroupIds() {

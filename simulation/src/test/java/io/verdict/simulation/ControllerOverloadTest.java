@@ -52,7 +52,7 @@ class ControllerOverloadTest {
   @Test
   @ExpectedToFail(
       value = "election-collapse: calls are admitted until a broker reports the backlog",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void commitsEveryAdmittedCallAfterASuddenLossOfMostCapacity() {
     assertAnswersDuringElections(1_400, 20, COMMITTED, OVERLOADED);
   }
@@ -60,7 +60,7 @@ class ControllerOverloadTest {
   @Test
   @ExpectedToFail(
       value = "cold-start-into-load: producers admit more calls than slow nodes can complete",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void commitsEveryAdmittedCallOfAColdStartIntoLoad() {
     Scenario scenario = startCluster(CoordinatorConfig.DEFAULT.maxPendingRequests());
     List<SimulatedProducer> producers = Stream.generate(scenario::openProducer).limit(20).toList();
@@ -190,7 +190,7 @@ class ControllerOverloadTest {
   @Test
   @ExpectedToFail(
       value = "election-collapse: heartbeats and probes alone exceed the capacity",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void resolvesInTimeWithLessCapacityThanAnIdleClusterUses() {
     assertResolutionAfterElections(4_000);
   }
@@ -203,7 +203,7 @@ class ControllerOverloadTest {
     var resolution = resolver.admin.resolveKeyAsync("unused");
     scenario.runFor(ofSeconds(10));
 
-    assertThat(resolution).isCompleted();
+    assertAll(() -> assertThat(resolution).isCompleted());
   }
 
   private static void assertAnswersDuringElections(
@@ -253,10 +253,10 @@ class ControllerOverloadTest {
     scenario.waitUntil(
         ofSeconds(10), () -> attempts.stream().noneMatch(CheckoutAttempt::isPending));
     scenario.waitUntil(ofSeconds(15), () -> !hasOpenTransactions(scenario));
-    assertThat(
-            scenario.context.getCounters().keySet().stream()
-                .filter(name -> name.startsWith("COMMIT ")))
-        .containsExactlyInAnyOrder(expectedAnswers);
+    var actual = scenario.context.getCounters().keySet().stream()
+                .filter(name -> name.startsWith("COMMIT "));
+assertAll(() -> assertThat(actual)
+        .containsExactlyInAnyOrder(expectedAnswers));
     setMessageCost(scenario, 0);
     scenario.network.setDelay(Duration.ZERO, ofMillis(1));
     scenario.checkPromises();

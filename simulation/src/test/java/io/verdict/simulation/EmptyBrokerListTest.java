@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -64,7 +66,7 @@ class EmptyBrokerListTest {
   @Test
   @ExpectedToFail(
       value = "librdkafka-admin-hangs-after-group-call-without-brokers: its connection stays open",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void disconnectsLibrdkafkaThatStopsRequestingACoordinator() {
     stopBrokers();
     KafkaClientConnection connection = connectToController(/* isJava= */ false);
@@ -74,7 +76,8 @@ class EmptyBrokerListTest {
         new FindCoordinatorRequestData().setCoordinatorKeys(List.of("group")), response -> {});
     scenario.runFor(ofSeconds(20));
 
-    assertThat(connection.isClosed()).isTrue();
+    var actual = connection.isClosed();
+assertAll(() -> assertThat(actual).isTrue());
   }
 
   @Test

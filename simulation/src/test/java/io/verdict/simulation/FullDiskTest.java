@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
 import static io.verdict.simulation.BlockingKafkaClient.createFirstProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -249,11 +251,12 @@ class FullDiskTest {
   @Test
   @ExpectedToFail(
       value = "full-replica-blocks-drain-with-two-replicas: the targets would refuse writes",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void drainWithTwoReplicasEndsWhileTheOtherReplicasDiskIsFull() {
     Scenario larger = startDrainBesideAFullReplica();
 
-    assertThat(listReplicaIds(larger)).doesNotContain(larger.cluster.brokers.get(0).getNodeId());
+    var actual = listReplicaIds(larger);
+assertAll(() -> assertThat(actual).doesNotContain(larger.cluster.brokers.get(0).getNodeId()));
   }
 
   @ParameterizedTest

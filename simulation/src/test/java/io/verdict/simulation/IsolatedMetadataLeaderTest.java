@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.log.GroupIds;
@@ -14,7 +16,7 @@ class IsolatedMetadataLeaderTest {
   @Test
   @ExpectedToFail(
       value = "it marks healthy brokers as down before it resigns, and its successor commits that",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void marksNoOtherBrokerAsDown() {
     // The result depends on the phases of the brokers' heartbeats.
     for (int offsetMillis = 0; offsetMillis < 500; offsetMillis += 50) {
@@ -37,9 +39,10 @@ class IsolatedMetadataLeaderTest {
 
     for (int millis = 0; millis < 2_000; millis++) {
       scenario.runFor(Duration.ofMillis(1));
-      assertThat(scenario.cluster.getMetadata().getBrokers())
+      var actual = scenario.cluster.getMetadata().getBrokers();
+assertAll(() -> assertThat(actual)
           .filteredOn(broker -> broker.nodeId() != leader.getNodeId())
-          .allMatch(BrokerMetadata::alive);
+          .allMatch(BrokerMetadata::alive));
     }
   }
 }

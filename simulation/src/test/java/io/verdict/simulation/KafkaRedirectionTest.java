@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
 import static io.verdict.simulation.BlockingKafkaClient.createFirstProduce;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -67,7 +69,7 @@ class KafkaRedirectionTest {
   @Test
   @ExpectedToFail(
       value = "consumer-waits-for-paused-broker: no other broker has a request to answer",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void consumerWithTheDefaultRequestTimeoutLeavesItsOnlyPausedBroker() {
     assertDeliveryAfterPause(ofSeconds(30));
   }
@@ -83,7 +85,7 @@ class KafkaRedirectionTest {
 
     long checkoutId = scenario.commitTransaction(scenario.openProducer()).checkout.id;
 
-    scenario.waitUntil(ofSeconds(10), () -> reader.countRecords(checkoutId) == 1);
+    assertAll(() -> scenario.waitUntil(ofSeconds(10), () -> reader.countRecords(checkoutId) == 1));
   }
 
   @Test

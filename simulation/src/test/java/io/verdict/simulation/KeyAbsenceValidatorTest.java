@@ -127,21 +127,22 @@ class KeyAbsenceValidatorTest {
   @Test
   @ExpectedToFail(
       value = "outage-ages-keys: log time stops during an outage, and a key's age does not",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void keyClosedAtTheEndOfItsRetentionStaysClosedAfterAnOutage() {
     Instant keyTime = clients.getNow().minus(RETENTION).plusSeconds(2);
     clients.waitFor(clients.admin.resolveKeyAsync("late", keyTime));
 
     stopNodesFor(Duration.ofMinutes(1));
 
-    assertThat(clients.commitKey(clients.openProducer(null), "late", keyTime))
-        .isInstanceOf(Aborted.class);
+    var actual = clients.commitKey(clients.openProducer(null), "late", keyTime);
+assertAll(() -> assertThat(actual)
+        .isInstanceOf(Aborted.class));
   }
 
   @Test
   @ExpectedToFail(
       value = "outage-ages-keys: log time stops during an outage, and a key's age does not",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void keyCreatedAfterARestoreCommitsAfterAnOutage() throws IOException {
     startCluster(Duration.ofDays(1), Duration.ofHours(1));
     ClusterCopy.createBackup(scenario, clients.getNow()).replaceDisks(scenario.cluster.nodes);
@@ -150,8 +151,9 @@ class KeyAbsenceValidatorTest {
 
     stopNodesFor(Duration.ofMinutes(1));
 
-    assertThat(clients.commitKey(clients.openProducer(null), "new", keyTime))
-        .isInstanceOf(Committed.class);
+    var actual = clients.commitKey(clients.openProducer(null), "new", keyTime);
+assertAll(() -> assertThat(actual)
+        .isInstanceOf(Committed.class));
   }
 
   @Test

@@ -60,6 +60,17 @@ class LoadSimulationTest {
     checkResult(LoadRunner.runPlan(createStallPlan(), 2), Criterion.RECOVERY);
   }
 
+  /** The two expected failures above and below would not notice that more seeds fail. */
+  @Test
+  void recoversFromAStallInMostSeeds() {
+    assertThat(countMissingSeeds(createStallPlan(), Criterion.RECOVERY)).isLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void boundsTheLatencyAtTheOnsetOfAnOverloadInManySeeds() {
+    assertThat(countMissingSeeds(createLargeRecordPlan(), Criterion.LATENCY)).isLessThanOrEqualTo(12);
+  }
+
   @Test
   void refusesNothingWhenAStormAndAFailureBeginNearItsCapacity() {
     checkPlan(
@@ -181,6 +192,19 @@ class LoadSimulationTest {
 
   private static void checkPlan(LoadPlan plan, Criterion criterion) {
     checkResult(LoadRunner.runPlan(plan, 1), criterion);
+  }
+
+  /** Any change of the code redraws the 20 seeds, so a limit must allow for that variation. */
+  private static int countMissingSeeds(LoadPlan plan, Criterion criterion) {
+    int missingCount = 0;
+    for (long seed = 1_001; seed <= 1_020; seed++) {
+      try {
+        checkResult(LoadRunner.runPlan(plan, seed), criterion);
+      } catch (MissedCriterionException missed) {
+        missingCount++;
+      }
+    }
+    return missingCount;
   }
 
   private static void checkResult(LoadResult result, Criterion criterion) {

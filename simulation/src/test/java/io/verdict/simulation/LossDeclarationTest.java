@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -129,12 +131,13 @@ class LossDeclarationTest {
   @Test
   @ExpectedToFail(
       value = "idle-producer-reports-new-key-as-lost: a transactional id keeps its lost epoch",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void transactionalIdThatWasIdleThroughARestoreGetsAFinalOutcome() throws IOException {
     var producer = openProducerBeforeRestore("checkout");
 
-    assertThat(clients.waitFor(producer.commitTransactionAsync(producer.beginTransaction())))
-        .isInstanceOfAny(Committed.class, Aborted.class);
+    var actual = clients.waitFor(producer.commitTransactionAsync(producer.beginTransaction()));
+assertAll(() -> assertThat(actual)
+        .isInstanceOfAny(Committed.class, Aborted.class));
   }
 
   /** The producer learns of the loss only from its first attempt. */

@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,12 +43,13 @@ class NativeTransactionTimeoutTest {
   @Test
   @ExpectedToFail(
       value = "outage-counts-towards-native-timeout: the producer's deadline is fixed",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void commitsAfterAnOutageBeyondItsTimeout() {
     Transaction transaction = clients.flushTransaction(producer);
     stopMajority(scenario.cluster.controllers, ofSeconds(90));
 
-    assertThat(commitTransaction(transaction)).isInstanceOf(Committed.class);
+    var actual = commitTransaction(transaction);
+assertAll(() -> assertThat(actual).isInstanceOf(Committed.class));
   }
 
   @Test
@@ -140,15 +143,16 @@ class NativeTransactionTimeoutTest {
   @Test
   @ExpectedToFail(
       value = "timed-out-transaction-commits: no node knows when the transaction began",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void reportsAnUnsentTransactionAsAbortedAfterItsTimeout() {
     Transaction transaction = producer.beginTransaction();
     clients.killProcess();
     scenario.runFor(ofSeconds(75));
     OutcomeClients observer = new OutcomeClients(scenario);
 
-    assertThat(observer.waitFor(observer.admin.getStatusAsync(transaction.getHandle())).state())
-        .hasToString("ABORTED");
+    var actual = observer.waitFor(observer.admin.getStatusAsync(transaction.getHandle())).state();
+assertAll(() -> assertThat(actual)
+        .hasToString("ABORTED"));
   }
 
   private void assertCommitsInOneAttempt() {

@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.Committed;
@@ -170,7 +172,7 @@ class NodeIdentityTest {
   @Test
   @ExpectedToFail(
       value = "old-copy-discards-a-current-disk: either of two nodes may be the old copy",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void keepsItsMajorityWhenACopyReturnsToOneRestartedWitness() {
     checkReturnOfTwoCopies(
         scenario -> {
@@ -239,7 +241,8 @@ class NodeIdentityTest {
     nodes.get(1).startProcess();
     scenario.runFor(Duration.ofSeconds(5));
 
-    assertThat(nodes.get(0).isAlive()).as("%s", scenario.context.getCounters()).isTrue();
+    var actual = nodes.get(0).isAlive();
+assertAll(() -> assertThat(actual).as("%s", scenario.context.getCounters()).isTrue());
     commitAfterRebuild(scenario);
     scenario.checkPromises();
   }

@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,7 +57,7 @@ class ProducerLivenessTest {
   @Test
   @ExpectedToFail(
       value = "rejoining-majority-aborts-live-transactions: the leader waits only 2 s for a ping",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void commitsIfThePingsConnectionRecoversAfterThoseOfTheReplicas() {
     Transaction transaction = clients.flushTransaction(producer);
     scenario.cluster.brokers.forEach(broker -> scenario.network.isolateHost(broker.getHost()));
@@ -78,7 +80,7 @@ class ProducerLivenessTest {
   @Test
   @ExpectedToFail(
       value = "slow-uplink-causes-gateway-livelock: a change of gateway sends the record again",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void commitsARecordWhoseTransferTakesMostOfTheCommitTimeout() {
     assertCommitsOnASharedUplink(ofSeconds(5));
   }
@@ -91,7 +93,7 @@ class ProducerLivenessTest {
   @Test
   @ExpectedToFail(
       value = "slow-uplink-causes-gateway-livelock: a long backlog is resent repeatedly",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void flushesALongBacklogOnASlowUplink() {
     assertFlushesOnASharedUplink(ofSeconds(4));
   }
@@ -120,14 +122,14 @@ class ProducerLivenessTest {
   @Test
   @ExpectedToFail(
       value = "saturated-event-loop-aborts-live-transactions: a busy event loop sends no pings",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void commitsABurstWhoseResponsesOccupyTheProducersEventLoopForThreeSeconds() {
-    assertThat(
-            commitBurst(ofSeconds(3)).stream()
+    var actual = commitBurst(ofSeconds(3)).stream()
                 .filter(Aborted.class::isInstance)
                 .map(outcome -> ((Aborted) outcome).reason().name())
-                .distinct())
-        .doesNotContain("PRODUCER_LOST");
+                .distinct();
+assertAll(() -> assertThat(actual)
+        .doesNotContain("PRODUCER_LOST"));
   }
 
   /**
@@ -158,7 +160,7 @@ class ProducerLivenessTest {
     CompletableFuture<Void> flushed = producer.flushTransactionAsync(transaction);
     scenario.runFor(transferTime.multipliedBy(12).plusSeconds(1));
 
-    assertThat(flushed).isCompleted();
+    assertAll(() -> assertThat(flushed).isCompleted());
   }
 
   /** Each copy of a record waits for the earlier ones, on any connection. */
@@ -177,8 +179,9 @@ class ProducerLivenessTest {
     List<ProducerRecord<String, String>> records =
         List.of(new ProducerRecord<>("outcomes", LARGE_VALUE));
 
-    assertThat(clients.waitFor(producer.commitRecordsAsync("order", null, records)))
-        .isInstanceOf(Committed.class);
+    var actual = clients.waitFor(producer.commitRecordsAsync("order", null, records));
+assertAll(() -> assertThat(actual)
+        .isInstanceOf(Committed.class));
   }
 
   private void delayLargeMessages(LongSupplier delayNanos) {
@@ -191,7 +194,7 @@ class ProducerLivenessTest {
   }
 
   private void assertCommits(Transaction transaction) {
-    assertThat(clients.waitFor(producer.commitTransactionAsync(transaction)))
-        .isInstanceOf(Committed.class);
+    var outcome = clients.waitFor(producer.commitTransactionAsync(transaction));
+    assertAll(() -> assertThat(outcome).isInstanceOf(Committed.class));
   }
 }

@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -269,11 +271,12 @@ class RegisteredTransactionTest {
   @Test
   @ExpectedToFail(
       value = "flink-taskmanager-exits-on-refusal: no request identifies Flink's writer",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void flinkWriterRetriesWithoutAQuorum() {
     client = new BlockingKafkaClient(scenario, /* isJava= */ true, "producer-sink-0-1");
 
-    assertThat(sendBatchWithoutQuorum()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    var actual = sendBatchWithoutQuorum();
+assertAll(() -> assertThat(actual).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER));
   }
 
   @Test

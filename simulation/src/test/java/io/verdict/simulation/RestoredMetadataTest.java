@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,7 +50,7 @@ class RestoredMetadataTest {
   @Test
   @ExpectedToFail(
       value = "second-restore-lowers-leader-epochs: both backups are ahead of the clock",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void secondRestoreRaisesEpochsIfBothBackupsCloselyFollowARestore() throws IOException {
     ClusterCopy.createBackup(scenario, new OutcomeClients(scenario).getNow())
         .replaceDisks(scenario.cluster.nodes);
@@ -60,7 +62,7 @@ class RestoredMetadataTest {
   @Test
   @ExpectedToFail(
       value = "restore-after-recover-lowers-leader-epochs: a recovery ends ahead of the clock",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void secondRestoreRaisesEpochsAfterARecovery() throws IOException {
     OutcomeClients clients = new OutcomeClients(scenario);
     ClusterCopy backup = ClusterCopy.createBackup(scenario, clients.getNow());
@@ -77,7 +79,8 @@ class RestoredMetadataTest {
     backup.replaceDisks(scenario.cluster.nodes);
     restartNodes();
 
-    assertThat(getLeaderEpoch()).isGreaterThan(lostEpoch);
+    var actual = getLeaderEpoch();
+assertAll(() -> assertThat(actual).isGreaterThan(lostEpoch));
   }
 
   private void assertSecondRestoreRaisesEpochsAndGroupIds() throws IOException {
@@ -94,7 +97,8 @@ class RestoredMetadataTest {
     newerBackup.replaceDisks(scenario.cluster.nodes);
     restartNodes();
 
-    assertThat(getLeaderEpoch()).isGreaterThan(lostEpoch);
+    var actual = getLeaderEpoch();
+assertAll(() -> assertThat(actual).isGreaterThan(lostEpoch));
     assertThat(getMetadata().getNextGroupId()).isGreaterThan(lostNextGroupId);
   }
 
@@ -102,7 +106,7 @@ class RestoredMetadataTest {
   @Test
   @ExpectedToFail(
       value = "restored-changelog-blocks-streams-scale-out: the end offset follows the gap",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void readerOfAnIdleRestoredPartitionHasAnAcceptableLag() throws IOException {
     OutcomeClients clients = new OutcomeClients(scenario);
     int groupId = getMetadata().getNextGroupId();
@@ -113,8 +117,9 @@ class RestoredMetadataTest {
     restartNodes();
 
     SimulatedNode leader = requireNonNull(scenario.cluster.findLeader(groupId));
-    assertThat(requireNonNull(leader.findPartition(groupId)).getLogEndOffset() - lastOffset)
-        .isLessThanOrEqualTo(10_000);
+    var actual = requireNonNull(leader.findPartition(groupId)).getLogEndOffset() - lastOffset;
+assertAll(() -> assertThat(actual)
+        .isLessThanOrEqualTo(10_000));
   }
 
   /** A reader's checkpoint outside the cluster is not rolled back by a restore. */
@@ -178,7 +183,7 @@ class RestoredMetadataTest {
   @Test
   @ExpectedToFail(
       value = "repeated-growth-reuses-offsets: nothing that survives names a lost topic",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void recreatedTopicReusesNoOffsetOfALostRecord() throws IOException {
     OutcomeClients clients = new OutcomeClients(scenario);
     ClusterCopy backup = ClusterCopy.createBackup(scenario, clients.getNow());
@@ -190,7 +195,8 @@ class RestoredMetadataTest {
     restartNodes();
     clients.createTopic();
 
-    assertThat(commitRecord(clients, "restored")).isGreaterThan(lostOffset);
+    var actual = commitRecord(clients, "restored");
+assertAll(() -> assertThat(actual).isGreaterThan(lostOffset));
   }
 
   /** Returns the leader of the new second partition of {@code topic}. */

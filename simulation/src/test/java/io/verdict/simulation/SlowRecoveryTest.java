@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,9 +44,10 @@ class SlowRecoveryTest {
   @Test
   @ExpectedToFail(
       value = "late-resolution-after-restart: a node listens before it starts its components",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void resolvesInTimeAfterALongStartup() {
-    assertThat(measureResolutionAfterRestart(ofSeconds(11))).isLessThan(RESOLUTION_LIMIT);
+    var actual = measureResolutionAfterRestart(ofSeconds(11));
+assertAll(() -> assertThat(actual).isLessThan(RESOLUTION_LIMIT));
   }
 
   @Test
@@ -55,9 +58,10 @@ class SlowRecoveryTest {
   @Test
   @ExpectedToFail(
       value = "lagging-controller-delays-resolution: a voter stores its backlog first",
-      withExceptions = {AssertionError.class, CompletionException.class})
+      withExceptions = {MultipleFailuresError.class, CompletionException.class})
   void resolvesInTimeWithALargeControllerBacklog() {
-    assertThat(measureResolutionWithBacklog(ofSeconds(60))).isLessThan(RESOLUTION_LIMIT);
+    var actual = measureResolutionWithBacklog(ofSeconds(60));
+assertAll(() -> assertThat(actual).isLessThan(RESOLUTION_LIMIT));
   }
 
   @Test
@@ -68,9 +72,10 @@ class SlowRecoveryTest {
   @Test
   @ExpectedToFail(
       value = "rebuild-stalls-partitions: a new leader needs the lagging voter",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void unblocksReadersInTimeDuringARebuildWithALargeBacklog() {
-    assertThat(measureBlockingDuringRebuild(ofSeconds(60))).isLessThan(BLOCKING_LIMIT);
+    var actual = measureBlockingDuringRebuild(ofSeconds(60));
+assertAll(() -> assertThat(actual).isLessThan(BLOCKING_LIMIT));
   }
 
   /** Restarts all nodes, which do nothing for {@code startupDelay} after binding their ports. */

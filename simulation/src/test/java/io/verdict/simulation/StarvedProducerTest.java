@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,9 +23,10 @@ class StarvedProducerTest {
   @Test
   @ExpectedToFail(
       value = "late-answers-without-cpu: the timeout leaves a margin of 1 s",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void answersInTimeAfterALongStarvation() {
-    assertThat(runCommitForTenSeconds(ofMillis(1_500))).isCompleted();
+    var actual = runCommitForTenSeconds(ofMillis(1_500));
+assertAll(() -> assertThat(actual).isCompleted());
   }
 
   private static CompletableFuture<Outcome> runCommitForTenSeconds(Duration starvationDuration) {

@@ -78,7 +78,7 @@ class StockConsumerFailoverTest {
   }
 
   @Test
-  @ExpectedToFail("a refresh that the client's backoff has delayed goes to a random broker")
+  @ExpectedToFail(value = "a refresh that the client's backoff has delayed goes to a random broker", withExceptions = MultipleFailuresError.class)
   void leavesARackThatFallsSilentDirectlyAfterAnotherDemotion() {
     SimulatedNode lossyBroker = scenario.cluster.brokers.get(1);
     scenario.network.setDelay(ofMillis(1), ofMillis(10));
@@ -199,6 +199,6 @@ class StockConsumerFailoverTest {
     scenario.runFor(delay);
     scenario.commitTransaction(producer);
     scenario.runFor(ofMillis(200));
-    assertThat(recordCounts).containsOnly(expectedCount);
+    assertAll(() -> assertThat(recordCounts).containsOnly(expectedCount));
   }
 }

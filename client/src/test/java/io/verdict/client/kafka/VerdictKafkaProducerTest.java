@@ -1,5 +1,7 @@
 package io.verdict.client.kafka;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -256,7 +258,7 @@ class VerdictKafkaProducerTest {
   @Test
   @ExpectedToFail(
       value = "kafka-adapter-close-shortens-slow-commit: close starts the commit at once",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void closeWaitsForTheWritesOfALargeCommit() throws Exception {
     CompletableFuture<Void> written = new CompletableFuture<>();
     nativeProducer = replaceFlush(written);
@@ -269,7 +271,8 @@ class VerdictKafkaProducerTest {
           CompletableFuture.runAsync(producer::commitTransaction, newThread), written, 1);
       waitUntilBlocked(CompletableFuture.runAsync(producer::close, newThread), written, 2);
 
-      assertThat(cluster.getCommittedRecords().size()).isZero();
+      var actual = cluster.getCommittedRecords().size();
+assertAll(() -> assertThat(actual).isZero());
     } finally {
       written.complete(null);
     }
@@ -327,7 +330,7 @@ class VerdictKafkaProducerTest {
   @Test
   @ExpectedToFail(
       value = "kafka-adapter-close-aborts-waiting-commit: close aborts for an incomplete send",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void closeWaitsForACommitThatWaitsForASend() throws Exception {
     CompletableFuture<Void> memoryReleased = new CompletableFuture<>();
     blockSendsUntil(memoryReleased, /* onAbort= */ () -> memoryReleased.complete(null));
@@ -342,7 +345,8 @@ class VerdictKafkaProducerTest {
 
     committer.join();
     closer.join();
-    assertThat(cluster.getCommittedRecords()).hasSize(1);
+    var actual = cluster.getCommittedRecords();
+assertAll(() -> assertThat(actual).hasSize(1));
   }
 
   /** Returns the thread of {@code call} once it has terminated or waits with a timeout. */

@@ -1,5 +1,7 @@
 package io.verdict.protocol.netty;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -167,9 +169,10 @@ class ConnectionFloodTest {
   @Test
   @ExpectedToFail(
       value = "a handshake's claim to be a node is verified only at its end",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void keepsANodesHandshakeThroughAFloodThatImitatesNodes() {
-    assertThat(isNodeHandshakeOpenDuringFlood(/* floodClaimsToBeNodes= */ true)).isTrue();
+    var actual = isNodeHandshakeOpenDuringFlood(/* floodClaimsToBeNodes= */ true);
+assertAll(() -> assertThat(actual).isTrue());
   }
 
   /** A node begins its handshake after 200 others, and 200 more follow before it can finish. */

@@ -1,5 +1,7 @@
 package io.verdict.server.kafka.connection;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,9 +53,10 @@ class MisdirectionDetectorTest {
   @Test
   @ExpectedToFail(
       value = "reused-ip-address: Produce responses above 2 KiB are not sampled",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void detectsRefusalsOfALargeProduceRequest() {
-    assertThat(countRoundsUntilDetection(createProduceRefusal(200))).isEqualTo(30);
+    var actual = countRoundsUntilDetection(createProduceRefusal(200));
+assertAll(() -> assertThat(actual).isEqualTo(30));
   }
 
   /** Sends {@code responses} every 100 ms for a minute. Returns -1 without a detection. */

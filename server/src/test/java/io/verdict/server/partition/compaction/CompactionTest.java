@@ -1,5 +1,7 @@
 package io.verdict.server.partition.compaction;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
 import static io.verdict.server.partition.BrokerFixture.toBytes;
 import static io.verdict.server.partition.compaction.CompactionFixture.createRecords;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -395,10 +397,11 @@ class CompactionTest {
   @Test
   @ExpectedToFail(
       value = "full-follower-keeps-records-before-expired-chunk: a later chunk retains them",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void fullFollowerFreesDeletedWritesWithinTheCompactionLag() {
     deleteOverwriteBeforeItsKeysChunk("x".repeat(200_000));
-    assertThat(topic.getLogBytes(2)).isLessThan(200_000);
+    var actual = topic.getLogBytes(2);
+assertAll(() -> assertThat(actual).isLessThan(200_000));
   }
 
   private void deleteOverwriteBeforeItsKeysChunk(String value) {

@@ -1,5 +1,7 @@
 package io.verdict.server.kafka.group.offsets;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.ToolRequests;
@@ -20,7 +22,7 @@ class OffsetsCapacityTest {
   @Test
   @ExpectedToFail(
       value = "offsets-limit-exceeds-heap: every replica keeps its offsets on the heap",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void defaultHeapHoldsTheSizeLimitOnThreeBrokers() {
     GroupFixture fixture = new GroupFixture();
     fixture.commitOffset(0);
@@ -29,7 +31,8 @@ class OffsetsCapacityTest {
 
     var nodeBudget = new NodeMemory(MemoryConfig.DEFAULT).getBudget(MemoryUse.CONSUMER_OFFSETS);
 
-    assertThat(new HeapShare(() -> metadata, groupId, nodeBudget).getLimitBytes())
-        .isGreaterThanOrEqualTo(OFFSET_COUNT * OFFSET_HEAP_BYTES);
+    var actual = new HeapShare(() -> metadata, groupId, nodeBudget).getLimitBytes();
+assertAll(() -> assertThat(actual)
+        .isGreaterThanOrEqualTo(OFFSET_COUNT * OFFSET_HEAP_BYTES));
   }
 }
