@@ -291,7 +291,8 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
    *
    * <p>When {@code buffer.memory} is exhausted, this waits for the transaction's earlier records to
    * be written, except on the event loop; if that frees too little, the transaction is aborted. Any
-   * exception, such as a serializer's, aborts it too, so it can never commit without this record.
+   * exception, such as a serializer's, aborts it too, and so does a commit call before the record
+   * is buffered. It can therefore never commit without this record.
    *
    * @throws IllegalArgumentException if the record exceeds 1 MiB
    * @throws IllegalStateException after a commit call for {@code transaction}
@@ -299,7 +300,10 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
   @Override
   public void sendRecord(Transaction transaction, ProducerRecord<K, V> record) {
     TransactionState state = getOwnState(transaction);
-    checkNotCommitting(state);
+    synchronized (state.lock) {
+      checkNotCommitting(state);
+      state.unbufferedSendCount++;
+    }
     String failure = "sendRecord failed";
     try {
       SerializedRecord serialized = serializeRecord(record, loop.getWallClockMillis());
@@ -574,6 +578,10 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
       }
       call = new TransactionCommitCall(state, loop.getMonotonicNanos(), commitTimeoutNanos);
       state.setCommitCall(call);
+      if (state.unbufferedSendCount > 0) {
+        abortLocally(
+            state, AbortReason.WRITE_FAILED, "The commit was called while sendRecord was running");
+      }
       Tracing.traceCommit(call.future);
       if (state.getOutcome() == null && registry.addCall(call)) {
         submitFlush(state, true, null);
@@ -611,6 +619,9 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
     synchronized (transaction.lock) {
       checkNotCommitting(transaction);
       boolean buffered = transaction.bufferRecord(record);
+      if (buffered) {
+        transaction.unbufferedSendCount--;
+      }
       if (transaction.getBufferedBytes() >= AUTOMATIC_FLUSH_BYTES) {
         submitFlush(transaction, false, null);
       }

@@ -140,6 +140,27 @@ class BlockingProducerTest {
   }
 
   @Test
+  void abortsACommitWhileASendLacksBufferMemory() throws Exception {
+    CountDownLatch writeReceived = new CountDownLatch(1);
+    cluster.holdFilter =
+        message -> {
+          if (message instanceof BrokerMessage.Write) {
+            writeReceived.countDown();
+          }
+          return message instanceof BrokerMessage.Write;
+        };
+    Transaction transaction = beginWithRecord();
+    ProducerRecord<String, String> oversized = new ProducerRecord<>("orders", "x".repeat(20_000));
+    new Thread(new FutureTask<>(() -> producer.sendRecord(transaction, oversized), null)).start();
+    writeReceived.await();
+
+    CompletableFuture<Outcome> outcome = producer.commitTransactionAsync(transaction);
+
+    // A later abort by the sending thread could lose against the commit request.
+    assertThat(outcome.getNow(null)).isInstanceOf(Aborted.class);
+  }
+
+  @Test
   void endsCallsWhileACallbackBlocksTheEventLoop() throws Exception {
     Semaphore callbacks = new Semaphore(0);
     Transaction unsent = beginWithRecord();

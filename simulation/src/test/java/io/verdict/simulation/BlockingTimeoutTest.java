@@ -1,10 +1,9 @@
 package io.verdict.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.opentest4j.MultipleFailuresError;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
@@ -21,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** What happens to a transaction that readers cannot pass. Durations are simulated time. */
 class BlockingTimeoutTest {
@@ -104,7 +104,7 @@ class BlockingTimeoutTest {
       withExceptions = MultipleFailuresError.class)
   void stalledCommitWithAShortTimeoutBlocksOthersAndCommits() {
     var actual = commitWithStalledWrite(8_000);
-assertAll(() -> assertThat(actual).isInstanceOf(Committed.class));
+    assertAll(() -> assertThat(actual).isInstanceOf(Committed.class));
   }
 
   @Test

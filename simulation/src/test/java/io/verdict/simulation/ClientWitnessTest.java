@@ -1,8 +1,7 @@
 package io.verdict.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.opentest4j.MultipleFailuresError;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.ClusterLoss;
 import io.verdict.client.Committed;
@@ -20,6 +19,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Every node returns to a plain copy, which only a client can notice. */
 class ClientWitnessTest {
@@ -111,7 +111,7 @@ class ClientWitnessTest {
     var outcome = new OutcomeClients(scenario).admin.resolveOutcomeAsync(handle);
     scenario.waitUntil(Duration.ofSeconds(30), outcome::isDone);
     var actual = outcome.isCompletedExceptionally() || outcome.join() instanceof Committed;
-assertAll(() -> assertThat(actual).isTrue());
+    assertAll(() -> assertThat(actual).isTrue());
   }
 
   @Test
@@ -135,8 +135,7 @@ assertAll(() -> assertThat(actual).isTrue());
     scenario.runFor(Duration.ofSeconds(20));
 
     var actual = clients.waitFor(clients.admin.listTopicsAsync());
-assertAll(() -> assertThat(actual)
-        .noneMatch(name -> name.startsWith("lost-")));
+    assertAll(() -> assertThat(actual).noneMatch(name -> name.startsWith("lost-")));
   }
 
   /** The scenario's own clients would be witnesses too. */

@@ -1,19 +1,19 @@
 package io.verdict.simulation;
 
-import java.util.concurrent.CompletableFuture;
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.opentest4j.MultipleFailuresError;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.cluster.ClusterView;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class ControllerListTest {
   private final Scenario scenario = Scenario.startCluster(5, 3, 1);
@@ -68,7 +68,7 @@ class ControllerListTest {
 
     ClusterView cluster = scenario.cluster.nodes.get(0).getLoops().get(0).context().cluster();
     var actual = listElectedGroupIds();
-assertAll(() -> assertThat(actual).allMatch(cluster::hasQuorum));
+    assertAll(() -> assertThat(actual).allMatch(cluster::hasQuorum));
   }
 
   @Test
@@ -86,7 +86,7 @@ assertAll(() -> assertThat(actual).allMatch(cluster::hasQuorum));
 
     ClusterView cluster = scenario.cluster.brokers.get(0).getLoops().get(0).context().cluster();
     var actual = listElectedGroupIds();
-assertAll(() -> assertThat(actual).allMatch(cluster::hasQuorum));
+    assertAll(() -> assertThat(actual).allMatch(cluster::hasQuorum));
   }
 
   @Test
@@ -107,7 +107,7 @@ assertAll(() -> assertThat(actual).allMatch(cluster::hasQuorum));
     scenario.runFor(Duration.ofSeconds(10));
 
     assertAll(() -> assertThat(lookups).allMatch(CompletableFuture::isDone));
-assertThat(lookups).noneMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(lookups).noneMatch(CompletableFuture::isCompletedExceptionally);
   }
 
   private List<Integer> listElectedGroupIds() {

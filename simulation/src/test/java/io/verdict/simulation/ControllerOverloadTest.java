@@ -253,10 +253,9 @@ class ControllerOverloadTest {
     scenario.waitUntil(
         ofSeconds(10), () -> attempts.stream().noneMatch(CheckoutAttempt::isPending));
     scenario.waitUntil(ofSeconds(15), () -> !hasOpenTransactions(scenario));
-    var actual = scenario.context.getCounters().keySet().stream()
-                .filter(name -> name.startsWith("COMMIT "));
-assertAll(() -> assertThat(actual)
-        .containsExactlyInAnyOrder(expectedAnswers));
+    var actual =
+        scenario.context.getCounters().keySet().stream().filter(name -> name.startsWith("COMMIT "));
+    assertAll(() -> assertThat(actual).containsExactlyInAnyOrder(expectedAnswers));
     setMessageCost(scenario, 0);
     scenario.network.setDelay(Duration.ZERO, ofMillis(1));
     scenario.checkPromises();

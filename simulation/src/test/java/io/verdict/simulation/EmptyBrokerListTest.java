@@ -1,11 +1,10 @@
 package io.verdict.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.opentest4j.MultipleFailuresError;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.protocol.metadata.BrokerMetadata;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.apache.kafka.common.requests.MetadataResponse;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** After a response without brokers, librdkafka's admin client asks again only on reconnecting. */
 class EmptyBrokerListTest {
@@ -77,7 +77,7 @@ class EmptyBrokerListTest {
     scenario.runFor(ofSeconds(20));
 
     var actual = connection.isClosed();
-assertAll(() -> assertThat(actual).isTrue());
+    assertAll(() -> assertThat(actual).isTrue());
   }
 
   @Test

@@ -1,10 +1,9 @@
 package io.verdict.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.opentest4j.MultipleFailuresError;
 import static io.verdict.simulation.BlockingKafkaClient.createFirstProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.Committed;
 import io.verdict.client.VerdictProducer;
@@ -31,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Disks whose free space is below the reserve, on whole clusters. All times are simulated. */
 class FullDiskTest {
@@ -256,7 +256,7 @@ class FullDiskTest {
     Scenario larger = startDrainBesideAFullReplica();
 
     var actual = listReplicaIds(larger);
-assertAll(() -> assertThat(actual).doesNotContain(larger.cluster.brokers.get(0).getNodeId()));
+    assertAll(() -> assertThat(actual).doesNotContain(larger.cluster.brokers.get(0).getNodeId()));
   }
 
   @ParameterizedTest

@@ -1,8 +1,7 @@
 package io.verdict.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.opentest4j.MultipleFailuresError;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.BrokerMetadata;
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A metadata leader that can send, but receives nothing from other nodes. */
 class IsolatedMetadataLeaderTest {
@@ -40,9 +40,11 @@ class IsolatedMetadataLeaderTest {
     for (int millis = 0; millis < 2_000; millis++) {
       scenario.runFor(Duration.ofMillis(1));
       var actual = scenario.cluster.getMetadata().getBrokers();
-assertAll(() -> assertThat(actual)
-          .filteredOn(broker -> broker.nodeId() != leader.getNodeId())
-          .allMatch(BrokerMetadata::alive));
+      assertAll(
+          () ->
+              assertThat(actual)
+                  .filteredOn(broker -> broker.nodeId() != leader.getNodeId())
+                  .allMatch(BrokerMetadata::alive));
     }
   }
 }

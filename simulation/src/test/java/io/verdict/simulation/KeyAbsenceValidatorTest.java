@@ -135,8 +135,7 @@ class KeyAbsenceValidatorTest {
     stopNodesFor(Duration.ofMinutes(1));
 
     var actual = clients.commitKey(clients.openProducer(null), "late", keyTime);
-assertAll(() -> assertThat(actual)
-        .isInstanceOf(Aborted.class));
+    assertAll(() -> assertThat(actual).isInstanceOf(Aborted.class));
   }
 
   @Test
@@ -152,8 +151,7 @@ assertAll(() -> assertThat(actual)
     stopNodesFor(Duration.ofMinutes(1));
 
     var actual = clients.commitKey(clients.openProducer(null), "new", keyTime);
-assertAll(() -> assertThat(actual)
-        .isInstanceOf(Committed.class));
+    assertAll(() -> assertThat(actual).isInstanceOf(Committed.class));
   }
 
   @Test

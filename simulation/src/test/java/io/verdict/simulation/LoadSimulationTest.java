@@ -68,7 +68,8 @@ class LoadSimulationTest {
 
   @Test
   void boundsTheLatencyAtTheOnsetOfAnOverloadInManySeeds() {
-    assertThat(countMissingSeeds(createLargeRecordPlan(), Criterion.LATENCY)).isLessThanOrEqualTo(12);
+    assertThat(countMissingSeeds(createLargeRecordPlan(), Criterion.LATENCY))
+        .isLessThanOrEqualTo(12);
   }
 
   @Test

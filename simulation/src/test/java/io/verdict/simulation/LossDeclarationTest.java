@@ -1,9 +1,8 @@
 package io.verdict.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.opentest4j.MultipleFailuresError;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.Aborted;
 import io.verdict.client.ClusterLoss;
@@ -32,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** When and in which version a loss is declared, and what it refuses until it is acknowledged. */
 class LossDeclarationTest {
@@ -136,8 +136,7 @@ class LossDeclarationTest {
     var producer = openProducerBeforeRestore("checkout");
 
     var actual = clients.waitFor(producer.commitTransactionAsync(producer.beginTransaction()));
-assertAll(() -> assertThat(actual)
-        .isInstanceOfAny(Committed.class, Aborted.class));
+    assertAll(() -> assertThat(actual).isInstanceOfAny(Committed.class, Aborted.class));
   }
 
   /** The producer learns of the loss only from its first attempt. */

@@ -1,9 +1,8 @@
 package io.verdict.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.opentest4j.MultipleFailuresError;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A native transaction with the default timeout of 60 s stays open through an outage. */
 class NativeTransactionTimeoutTest {
@@ -49,7 +49,7 @@ class NativeTransactionTimeoutTest {
     stopMajority(scenario.cluster.controllers, ofSeconds(90));
 
     var actual = commitTransaction(transaction);
-assertAll(() -> assertThat(actual).isInstanceOf(Committed.class));
+    assertAll(() -> assertThat(actual).isInstanceOf(Committed.class));
   }
 
   @Test
@@ -151,8 +151,7 @@ assertAll(() -> assertThat(actual).isInstanceOf(Committed.class));
     OutcomeClients observer = new OutcomeClients(scenario);
 
     var actual = observer.waitFor(observer.admin.getStatusAsync(transaction.getHandle())).state();
-assertAll(() -> assertThat(actual)
-        .hasToString("ABORTED"));
+    assertAll(() -> assertThat(actual).hasToString("ABORTED"));
   }
 
   private void assertCommitsInOneAttempt() {

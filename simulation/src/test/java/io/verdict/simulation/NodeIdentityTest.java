@@ -1,8 +1,7 @@
 package io.verdict.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.opentest4j.MultipleFailuresError;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.Committed;
 import io.verdict.protocol.ErrorCode;
@@ -24,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Founding, and empty and old disks, on whole nodes. */
 class NodeIdentityTest {
@@ -242,7 +242,7 @@ class NodeIdentityTest {
     scenario.runFor(Duration.ofSeconds(5));
 
     var actual = nodes.get(0).isAlive();
-assertAll(() -> assertThat(actual).as("%s", scenario.context.getCounters()).isTrue());
+    assertAll(() -> assertThat(actual).as("%s", scenario.context.getCounters()).isTrue());
     commitAfterRebuild(scenario);
     scenario.checkPromises();
   }

@@ -1,10 +1,9 @@
 package io.verdict.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.opentest4j.MultipleFailuresError;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
@@ -25,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A running native producer commits although a leader does not hear from it for a while. */
 class ProducerLivenessTest {
@@ -124,12 +124,12 @@ class ProducerLivenessTest {
       value = "saturated-event-loop-aborts-live-transactions: a busy event loop sends no pings",
       withExceptions = MultipleFailuresError.class)
   void commitsABurstWhoseResponsesOccupyTheProducersEventLoopForThreeSeconds() {
-    var actual = commitBurst(ofSeconds(3)).stream()
-                .filter(Aborted.class::isInstance)
-                .map(outcome -> ((Aborted) outcome).reason().name())
-                .distinct();
-assertAll(() -> assertThat(actual)
-        .doesNotContain("PRODUCER_LOST"));
+    var actual =
+        commitBurst(ofSeconds(3)).stream()
+            .filter(Aborted.class::isInstance)
+            .map(outcome -> ((Aborted) outcome).reason().name())
+            .distinct();
+    assertAll(() -> assertThat(actual).doesNotContain("PRODUCER_LOST"));
   }
 
   /**
@@ -180,8 +180,7 @@ assertAll(() -> assertThat(actual)
         List.of(new ProducerRecord<>("outcomes", LARGE_VALUE));
 
     var actual = clients.waitFor(producer.commitRecordsAsync("order", null, records));
-assertAll(() -> assertThat(actual)
-        .isInstanceOf(Committed.class));
+    assertAll(() -> assertThat(actual).isInstanceOf(Committed.class));
   }
 
   private void delayLargeMessages(LongSupplier delayNanos) {

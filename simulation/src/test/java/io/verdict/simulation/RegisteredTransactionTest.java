@@ -1,9 +1,8 @@
 package io.verdict.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.opentest4j.MultipleFailuresError;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
@@ -41,6 +40,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * A shard knows a stock producer's transaction from its log, not from the partitions' inquiries.
@@ -276,7 +276,7 @@ class RegisteredTransactionTest {
     client = new BlockingKafkaClient(scenario, /* isJava= */ true, "producer-sink-0-1");
 
     var actual = sendBatchWithoutQuorum();
-assertAll(() -> assertThat(actual).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER));
+    assertAll(() -> assertThat(actual).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER));
   }
 
   @Test

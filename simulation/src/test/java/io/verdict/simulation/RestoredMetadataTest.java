@@ -1,9 +1,8 @@
 package io.verdict.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.opentest4j.MultipleFailuresError;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.Committed;
 import io.verdict.protocol.log.GroupIds;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Kafka's clients ignore a leader whose epoch is below one that they have seen. */
 class RestoredMetadataTest {
@@ -80,7 +80,7 @@ class RestoredMetadataTest {
     restartNodes();
 
     var actual = getLeaderEpoch();
-assertAll(() -> assertThat(actual).isGreaterThan(lostEpoch));
+    assertAll(() -> assertThat(actual).isGreaterThan(lostEpoch));
   }
 
   private void assertSecondRestoreRaisesEpochsAndGroupIds() throws IOException {
@@ -98,7 +98,7 @@ assertAll(() -> assertThat(actual).isGreaterThan(lostEpoch));
     restartNodes();
 
     var actual = getLeaderEpoch();
-assertAll(() -> assertThat(actual).isGreaterThan(lostEpoch));
+    assertAll(() -> assertThat(actual).isGreaterThan(lostEpoch));
     assertThat(getMetadata().getNextGroupId()).isGreaterThan(lostNextGroupId);
   }
 
@@ -118,8 +118,7 @@ assertAll(() -> assertThat(actual).isGreaterThan(lostEpoch));
 
     SimulatedNode leader = requireNonNull(scenario.cluster.findLeader(groupId));
     var actual = requireNonNull(leader.findPartition(groupId)).getLogEndOffset() - lastOffset;
-assertAll(() -> assertThat(actual)
-        .isLessThanOrEqualTo(10_000));
+    assertAll(() -> assertThat(actual).isLessThanOrEqualTo(10_000));
   }
 
   /** A reader's checkpoint outside the cluster is not rolled back by a restore. */
@@ -196,7 +195,7 @@ assertAll(() -> assertThat(actual)
     clients.createTopic();
 
     var actual = commitRecord(clients, "restored");
-assertAll(() -> assertThat(actual).isGreaterThan(lostOffset));
+    assertAll(() -> assertThat(actual).isGreaterThan(lostOffset));
   }
 
   /** Returns the leader of the new second partition of {@code topic}. */

@@ -1,9 +1,8 @@
 package io.verdict.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.opentest4j.MultipleFailuresError;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.Aborted;
 import io.verdict.protocol.log.GroupIds;
@@ -18,6 +17,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * Time limits while a quorum needs a node that starts or copies slowly. Each expected failure has a
@@ -47,7 +47,7 @@ class SlowRecoveryTest {
       withExceptions = MultipleFailuresError.class)
   void resolvesInTimeAfterALongStartup() {
     var actual = measureResolutionAfterRestart(ofSeconds(11));
-assertAll(() -> assertThat(actual).isLessThan(RESOLUTION_LIMIT));
+    assertAll(() -> assertThat(actual).isLessThan(RESOLUTION_LIMIT));
   }
 
   @Test
@@ -61,7 +61,7 @@ assertAll(() -> assertThat(actual).isLessThan(RESOLUTION_LIMIT));
       withExceptions = {MultipleFailuresError.class, CompletionException.class})
   void resolvesInTimeWithALargeControllerBacklog() {
     var actual = measureResolutionWithBacklog(ofSeconds(60));
-assertAll(() -> assertThat(actual).isLessThan(RESOLUTION_LIMIT));
+    assertAll(() -> assertThat(actual).isLessThan(RESOLUTION_LIMIT));
   }
 
   @Test
@@ -75,7 +75,7 @@ assertAll(() -> assertThat(actual).isLessThan(RESOLUTION_LIMIT));
       withExceptions = MultipleFailuresError.class)
   void unblocksReadersInTimeDuringARebuildWithALargeBacklog() {
     var actual = measureBlockingDuringRebuild(ofSeconds(60));
-assertAll(() -> assertThat(actual).isLessThan(BLOCKING_LIMIT));
+    assertAll(() -> assertThat(actual).isLessThan(BLOCKING_LIMIT));
   }
 
   /** Restarts all nodes, which do nothing for {@code startupDelay} after binding their ports. */

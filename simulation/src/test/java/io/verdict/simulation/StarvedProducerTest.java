@@ -1,9 +1,8 @@
 package io.verdict.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.opentest4j.MultipleFailuresError;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.Outcome;
 import io.verdict.client.Transaction;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A producer's process gets no CPU from 100 ms before the timeout of an unanswered commit call. */
 class StarvedProducerTest {
@@ -26,7 +26,7 @@ class StarvedProducerTest {
       withExceptions = MultipleFailuresError.class)
   void answersInTimeAfterALongStarvation() {
     var actual = runCommitForTenSeconds(ofMillis(1_500));
-assertAll(() -> assertThat(actual).isCompleted());
+    assertAll(() -> assertThat(actual).isCompleted());
   }
 
   private static CompletableFuture<Outcome> runCommitForTenSeconds(Duration starvationDuration) {

@@ -78,7 +78,9 @@ class StockConsumerFailoverTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a refresh that the client's backoff has delayed goes to a random broker", withExceptions = MultipleFailuresError.class)
+  @ExpectedToFail(
+      value = "a refresh that the client's backoff has delayed goes to a random broker",
+      withExceptions = MultipleFailuresError.class)
   void leavesARackThatFallsSilentDirectlyAfterAnotherDemotion() {
     SimulatedNode lossyBroker = scenario.cluster.brokers.get(1);
     scenario.network.setDelay(ofMillis(1), ofMillis(10));

@@ -1,10 +1,9 @@
 package io.verdict.client.kafka;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.opentest4j.MultipleFailuresError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.MockVerdictProducer;
 import io.verdict.client.OutcomeProducer;
@@ -35,6 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 @SuppressWarnings("FutureReturnValueIgnored")
 class VerdictKafkaProducerTest {
@@ -272,7 +272,7 @@ class VerdictKafkaProducerTest {
       waitUntilBlocked(CompletableFuture.runAsync(producer::close, newThread), written, 2);
 
       var actual = cluster.getCommittedRecords().size();
-assertAll(() -> assertThat(actual).isZero());
+      assertAll(() -> assertThat(actual).isZero());
     } finally {
       written.complete(null);
     }
@@ -346,7 +346,7 @@ assertAll(() -> assertThat(actual).isZero());
     committer.join();
     closer.join();
     var actual = cluster.getCommittedRecords();
-assertAll(() -> assertThat(actual).hasSize(1));
+    assertAll(() -> assertThat(actual).hasSize(1));
   }
 
   /** Returns the thread of {@code call} once it has terminated or waits with a timeout. */

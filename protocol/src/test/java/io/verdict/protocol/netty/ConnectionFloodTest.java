@@ -1,11 +1,10 @@
 package io.verdict.protocol.netty;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.opentest4j.MultipleFailuresError;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -43,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Two nodes with TLS, whose clients take all that they may. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -172,7 +172,7 @@ class ConnectionFloodTest {
       withExceptions = MultipleFailuresError.class)
   void keepsANodesHandshakeThroughAFloodThatImitatesNodes() {
     var actual = isNodeHandshakeOpenDuringFlood(/* floodClaimsToBeNodes= */ true);
-assertAll(() -> assertThat(actual).isTrue());
+    assertAll(() -> assertThat(actual).isTrue());
   }
 
   /** A node begins its handshake after 200 others, and 200 more follow before it can finish. */

@@ -41,6 +41,9 @@ public final class TransactionState {
   /** Orders the producer's calls for this transaction, and guards its private fields. */
   public final Object lock = new Object();
 
+  /** The sends that have begun, and have not buffered their record. Guarded by {@link #lock}. */
+  public int unbufferedSendCount;
+
   /** The latest retriable error, which explains a timeout. */
   volatile ErrorCode lastError = ErrorCode.NONE;
 

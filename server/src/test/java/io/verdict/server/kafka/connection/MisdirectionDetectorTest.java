@@ -1,9 +1,8 @@
 package io.verdict.server.kafka.connection;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.opentest4j.MultipleFailuresError;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -18,6 +17,7 @@ import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class MisdirectionDetectorTest {
   private final MisdirectionDetector detector = new MisdirectionDetector();
@@ -56,7 +56,7 @@ class MisdirectionDetectorTest {
       withExceptions = MultipleFailuresError.class)
   void detectsRefusalsOfALargeProduceRequest() {
     var actual = countRoundsUntilDetection(createProduceRefusal(200));
-assertAll(() -> assertThat(actual).isEqualTo(30));
+    assertAll(() -> assertThat(actual).isEqualTo(30));
   }
 
   /** Sends {@code responses} every 100 ms for a minute. Returns -1 without a detection. */

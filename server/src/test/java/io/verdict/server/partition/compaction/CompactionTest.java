@@ -1,10 +1,9 @@
 package io.verdict.server.partition.compaction;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.opentest4j.MultipleFailuresError;
 import static io.verdict.server.partition.BrokerFixture.toBytes;
 import static io.verdict.server.partition.compaction.CompactionFixture.createRecords;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.BrokerMessage.Write;
@@ -38,6 +37,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Compaction and the deletion of records, with transactions and failures. */
 class CompactionTest {
@@ -401,7 +401,7 @@ class CompactionTest {
   void fullFollowerFreesDeletedWritesWithinTheCompactionLag() {
     deleteOverwriteBeforeItsKeysChunk("x".repeat(200_000));
     var actual = topic.getLogBytes(2);
-assertAll(() -> assertThat(actual).isLessThan(200_000));
+    assertAll(() -> assertThat(actual).isLessThan(200_000));
   }
 
   private void deleteOverwriteBeforeItsKeysChunk(String value) {

@@ -1,8 +1,7 @@
 package io.verdict.server.kafka.group.offsets;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.opentest4j.MultipleFailuresError;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.ToolRequests;
 import io.verdict.protocol.metadata.ClusterMetadata;
@@ -12,6 +11,7 @@ import io.verdict.server.runtime.MemoryUse;
 import io.verdict.server.runtime.NodeMemory;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class OffsetsCapacityTest {
   /** These are the figures of docs/sizing.md for 32 MiB of offsets. */
@@ -32,7 +32,6 @@ class OffsetsCapacityTest {
     var nodeBudget = new NodeMemory(MemoryConfig.DEFAULT).getBudget(MemoryUse.CONSUMER_OFFSETS);
 
     var actual = new HeapShare(() -> metadata, groupId, nodeBudget).getLimitBytes();
-assertAll(() -> assertThat(actual)
-        .isGreaterThanOrEqualTo(OFFSET_COUNT * OFFSET_HEAP_BYTES));
+    assertAll(() -> assertThat(actual).isGreaterThanOrEqualTo(OFFSET_COUNT * OFFSET_HEAP_BYTES));
   }
 }
