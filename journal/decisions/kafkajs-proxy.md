@@ -87,4 +87,6 @@ No broker can end that window safely. These options were judged from how kafkajs
 | Every broker refuses the first request on each connection that predates the rise | Brokers see the rise at different times, and a stale client may have a new connection, so some part is answered, with the same result |
 | Closing the connections | An idle client reconnects without new metadata, and a call in flight is answered in part |
 
+Release 0.5.0 [built the second option](../bugs/kafka-clients/kafkajs-drops-records-at-version-3.md), and [a constant node id](../bugs/kafka-clients/kafkajs-send-batch-loses-first-topic.md), and kept neither.
+
 **Tests:** `KafkaProxyTest`, `ExternalClientsIT.kafkajsDropsNothingWhenALeaderChangesDuringItsCall`, `KafkaSecurityIT.forwardsOnlyWhatTheClientOfAProxyMayDo`.

@@ -1,6 +1,7 @@
 package io.verdict.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.cli.TestCluster.CommandResult;
 import java.io.IOException;
@@ -24,6 +25,8 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The third-party clients and tools that .ci/install-kafka-clients installs. */
 @EnabledIfEnvironmentVariable(named = ExternalClientsIT.DIRECTORY_VARIABLE, matches = ".+")
@@ -249,6 +252,39 @@ class ExternalClientsIT {
 
     assertThat(getLines(runScript(List.of("node"), "/kafkajs_leader_change.js", arguments)))
         .containsExactly(expected, expected);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/kafka-clients/kafkajs-send-batch-loses-first-topic.md",
+      withExceptions = MultipleFailuresError.class)
+  void kafkajsDropsNoTopicOfACallWhenItsProxyChanges() throws Exception {
+    List<String> topics = List.of("kafkajs-first", "kafkajs-second", "kafkajs-other");
+    for (String topic : topics) {
+      clients.createTopic(topic, 1);
+    }
+
+    List<String> recordCounts =
+        getLines(
+            runScript(
+                List.of("node"),
+                "/kafkajs_proxy_change.js",
+                servers + " " + String.join(" ", topics)));
+
+    assertThat(recordCounts).hasSize(2);
+    assertAll(() -> assertThat(recordCounts).doesNotContain("0"));
+  }
+
+  @Test
+  void kafkajsSendsACallAboveTheRequestLimit() throws Exception {
+    List<TopicPartition> partitions = clients.createTopic("kafkajs-large", 30);
+
+    assertThat(
+            getLines(
+                runScript(List.of("node"), "/kafkajs_large_call.js", servers + " kafkajs-large")))
+        .containsExactly("30");
+    assertThat(StockClients.getValues(clients.readPartition(partitions.get(29), 1)))
+        .containsExactly("a".repeat(800_000));
   }
 
   @Test

@@ -13,9 +13,11 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -94,10 +96,89 @@ class KafkaProxyTest {
   }
 
   @Test
-  void namesTheLeadersWhileABrokerMayBeUnableToForward() {
+  void upgradedBrokersAreProxiesAtClusterVersion3() {
     startCluster(Scenario.limitClusterVersion(ClusterPlan.createDefault(3, 4, 1), Versions.V3));
 
-    assertThat(listLeaderIds()).hasSize(4);
+    assertThat(getError(client.exchangeRequest(createProduce("a")))).isEqualTo(Errors.NONE);
+    everyBrokerNamesTheSameProxyUntilItFails();
+  }
+
+  @Test
+  void namesTheLeadersWhileABrokerMayBeUnableToForward() {
+    startClusterWithBrokerOfUnknownRelease();
+
+    assertThat(client.listLeaderIds()).hasSizeGreaterThan(1).doesNotContain(-1);
+  }
+
+  /** Otherwise the retry of the call's other parts would skip this broker. */
+  @Test
+  void newLeaderRefusesOneRequestWhileThereIsNoProxy() {
+    startClusterWithBrokerOfUnknownRelease();
+    assertThat(getError(client.exchangeRequest(createProduce("a")))).isEqualTo(Errors.NONE);
+
+    scenario.runFor(ofSeconds(60));
+    assertThat(client.listLeaderIds()).contains(proxy.getNodeId());
+
+    assertThat(getError(client.exchangeRequest(createProduce("b"))))
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(getError(client.exchangeRequest(createProduce("c")))).isEqualTo(Errors.NONE);
+    assertThat(readValues()).containsExactly("a", "c");
+  }
+
+  /** kafkajs forgets a broker that closes its connection, and otherwise asks it for metadata. */
+  @Test
+  void isolatedProxyDisconnectsItsClient() {
+    scenario.network.isolateHost(proxy.getHost());
+    client.sendRequest(createProduce("a"));
+    scenario.runFor(ofSeconds(10));
+
+    assertThat(client.connection.isClosed()).isTrue();
+    assertThat(client.responses).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 900_000})
+  void readsAWideBacklogFromItsLeadersOnce(int recordBytes) {
+    int partitionCount = 60;
+    scenario.performOperation(Topics.createOperation("wide", partitionCount));
+    scenario.runFor(ofSeconds(2));
+    MemoryRecords batch =
+        MemoryRecords.withRecords(Compression.NONE, createRecord("a".repeat(recordBytes)));
+    Map<TopicPartition, FetchRequest.PartitionData> positions = new LinkedHashMap<>();
+    for (int index = 0; index < partitionCount; index++) {
+      TopicPartition partition = new TopicPartition("wide", index);
+      client.exchangeRequest(
+          new ProduceRequest(KafkaRequests.createProduce(null, partition, batch), (short) 7));
+      positions.put(partition, createPosition(0));
+    }
+    AtomicInteger forwardedCount = new AtomicInteger();
+    scenario.simulation.setInterceptor(
+        (source, target, message) -> {
+          if (message instanceof ProxyResponse response && response.result() != null) {
+            forwardedCount.addAndGet(response.result().batches().size());
+          }
+          return 0;
+        });
+
+    for (int fetchCount = 0; positions.containsValue(createPosition(0)); fetchCount++) {
+      assertThat(fetchCount).isLessThan(partitionCount);
+      var response = (FetchResponse) client.exchangeRequest(createFetch(positions, 1_000));
+      assertThat(getError(response)).isEqualTo(Errors.NONE);
+      response.data().responses().get(0).partitions().stream()
+          .filter(data -> FetchResponse.recordsSize(data) > 0)
+          .forEach(
+              data ->
+                  positions.put(
+                      new TopicPartition("wide", data.partitionIndex()), createPosition(1)));
+    }
+
+    int[] groupIds = scenario.cluster.getMetadata().getTopic("wide").groupIds();
+    assertThat(forwardedCount)
+        .hasValue(
+            (int)
+                IntStream.of(groupIds)
+                    .filter(id -> scenario.cluster.findLeader(id) != proxy)
+                    .count());
   }
 
   @Test
@@ -238,6 +319,17 @@ class KafkaProxyTest {
     client = new Client(proxy);
   }
 
+  /** The client's broker restarts while another is down, and so does not learn its release. */
+  private void startClusterWithBrokerOfUnknownRelease() {
+    startCluster(Scenario.limitClusterVersion(ClusterPlan.createDefault(3, 4, 1), Versions.V3));
+    proxy.killProcess();
+    scenario.runFor(ofSeconds(3));
+    leader.killProcess();
+    proxy.startProcess();
+    scenario.runFor(ofSeconds(5));
+    client = new Client(proxy);
+  }
+
   /** Kills the leader after it has stored the batch, while its response is in transit. */
   private Errors loseLeaderResponse(ProduceRequest request) {
     scenario.simulation.setInterceptor(
@@ -308,11 +400,17 @@ class KafkaProxyTest {
   }
 
   private static FetchRequest createFetch(long offset, int waitMillis) {
-    var data =
-        new FetchRequest.PartitionData(
-            Uuid.ZERO_UUID, offset, -1, MAX_FETCH_BYTES, Optional.empty());
-    return FetchRequest.Builder.forConsumer((short) 11, waitMillis, 1, Map.of(PARTITION, data))
-        .build((short) 11);
+    return createFetch(Map.of(PARTITION, createPosition(offset)), waitMillis);
+  }
+
+  private static FetchRequest createFetch(
+      Map<TopicPartition, FetchRequest.PartitionData> positions, int waitMillis) {
+    return FetchRequest.Builder.forConsumer((short) 11, waitMillis, 1, positions).build((short) 11);
+  }
+
+  private static FetchRequest.PartitionData createPosition(long offset) {
+    return new FetchRequest.PartitionData(
+        Uuid.ZERO_UUID, offset, -1, MAX_FETCH_BYTES, Optional.empty());
   }
 
   private static DeleteRecordsRequest createDeletion(long offset) {

@@ -6,6 +6,7 @@ import io.verdict.client.Committed;
 import io.verdict.client.Outcome;
 import io.verdict.protocol.metadata.QuotaEntity;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -106,6 +107,29 @@ class QuotaTest {
   }
 
   @Test
+  void limitsConsumersWhoseFetchesWaitTogether() {
+    setQuota("client-id", "replay", QuotaEntity.CONSUMER_BYTE_RATE, QUOTA);
+    int groupId = scenario.cluster.getMetadata().getTopic(PARTITION.topic()).groupIds()[0];
+    List<Integer> responseBytes = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      openClient("replay")
+          .connections
+          .sendToNode(
+              scenario.cluster.findLeader(groupId).getNodeId(),
+              createFetch(),
+              (error, response) -> responseBytes.add(getRecordBytes(response)));
+    }
+    scenario.runFor(Duration.ofMillis(100));
+
+    produceBatch(openClient("checkout"));
+    scenario.runFor(Duration.ofSeconds(1));
+
+    assertThat(responseBytes).hasSize(20);
+    assertThat(responseBytes.stream().mapToInt(Integer::intValue).sum())
+        .isBetween(BATCH_BYTES, QUOTA + BATCH_BYTES);
+  }
+
+  @Test
   void prefersTheSpecificEntityAndAppliesChanges() {
     setQuota("client-id", null, QuotaEntity.PRODUCER_BYTE_RATE, QUOTA);
     setQuota("client-id", "checkout", QuotaEntity.PRODUCER_BYTE_RATE, 1_000 * QUOTA);
@@ -150,14 +174,21 @@ class QuotaTest {
   }
 
   private int fetchFromStart(BlockingKafkaClient client) {
+    return getRecordBytes(callLeader(client, createFetch()));
+  }
+
+  private static int getRecordBytes(AbstractResponse response) {
+    return FetchResponse.recordsSize(
+        ((FetchResponse) response).data().responses().get(0).partitions().get(0));
+  }
+
+  private static FetchRequestData createFetch() {
     var partition = new FetchRequestData.FetchPartition().setPartitionMaxBytes(1 << 20);
     var topic =
         new FetchRequestData.FetchTopic()
             .setTopic(PARTITION.topic())
             .setPartitions(List.of(partition));
-    var request = new FetchRequestData().setMinBytes(1).setMaxWaitMs(500).setTopics(List.of(topic));
-    var response = (FetchResponse) callLeader(client, request);
-    return FetchResponse.recordsSize(response.data().responses().get(0).partitions().get(0));
+    return new FetchRequestData().setMinBytes(1).setMaxWaitMs(500).setTopics(List.of(topic));
   }
 
   private AbstractResponse callLeader(BlockingKafkaClient client, ApiMessage request) {

@@ -12,6 +12,7 @@ import io.verdict.protocol.netty.RetainedBuffers;
 import io.verdict.protocol.security.Authenticator;
 import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaTransport;
+import io.verdict.server.kafka.proxy.ProduceSplitter;
 import io.verdict.server.runtime.MemoryBudget;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -33,12 +34,14 @@ public final class NettyKafkaTransport extends ChannelInboundHandlerAdapter
   private static final int MAX_ANONYMOUS_FRAME_BYTES = 4 << 10;
 
   private final MemoryBudget responseBudget;
+  private final ProduceSplitter splitter;
   private final Channel channel;
   private final NettyLoop loop;
   private final @Nullable KafkaConnection connection;
 
   private NettyKafkaTransport(KafkaNode node, Channel channel, int loopIndex, NettyLoop loop) {
     this.responseBudget = node.getResources().responseBudget;
+    this.splitter = new ProduceSplitter(node.getResources().requestBudget, responseBudget);
     this.channel = channel;
     this.loop = loop;
     this.connection = node.openConnection(loopIndex, this);
@@ -54,7 +57,9 @@ public final class NettyKafkaTransport extends ChannelInboundHandlerAdapter
       channel
           .pipeline()
           .addLast(
-              new FrameDecoder(node.getResources().requestBudget, transport.connection), transport);
+              new FrameDecoder(
+                  node.getResources().requestBudget, transport.connection, transport.splitter),
+              transport);
       if (transport.connection == null) {
         channel.close();
       }
@@ -63,6 +68,13 @@ public final class NettyKafkaTransport extends ChannelInboundHandlerAdapter
 
   @Override
   public void sendResponse(ByteBuffer response) {
+    ByteBuffer merged = splitter.mergeResponse(response);
+    if (merged != null) {
+      writeResponse(merged);
+    }
+  }
+
+  private void writeResponse(ByteBuffer response) {
     int sizeBytes = response.remaining();
     ByteBuf frame = channel.alloc().ioBuffer(Integer.BYTES + sizeBytes);
     responseBudget.reserveBytes(sizeBytes);
@@ -141,12 +153,27 @@ public final class NettyKafkaTransport extends ChannelInboundHandlerAdapter
   private static final class FrameDecoder extends LengthFieldBasedFrameDecoder {
     private final MemoryBudget budget;
     private final @Nullable KafkaConnection connection;
+    private final ProduceSplitter splitter;
     private int reservedBytes;
 
-    FrameDecoder(MemoryBudget budget, @Nullable KafkaConnection connection) {
+    FrameDecoder(
+        MemoryBudget budget, @Nullable KafkaConnection connection, ProduceSplitter splitter) {
       super(Integer.BYTES + KafkaConnection.MAX_REQUEST_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
       this.budget = budget;
       this.connection = connection;
+      this.splitter = splitter;
+    }
+
+    @Override
+    protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf input)
+        throws Exception {
+      if (!splitter.isSplitting() && connection != null && connection.mayBeKafkajs()) {
+        if (input.readableBytes() < ProduceSplitter.FRAME_START_BYTES) {
+          return null;
+        }
+        splitter.startFrame(input);
+      }
+      return splitter.isSplitting() ? splitter.readPart(input) : super.decode(context, input);
     }
 
     @Override
@@ -169,6 +196,7 @@ public final class NettyKafkaTransport extends ChannelInboundHandlerAdapter
     @Override
     protected void handlerRemoved0(ChannelHandlerContext context) {
       setReservedBytes(0);
+      splitter.close();
     }
 
     private void setReservedBytes(int byteCount) {

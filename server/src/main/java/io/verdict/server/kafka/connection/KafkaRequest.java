@@ -119,12 +119,19 @@ public final class KafkaRequest {
     return connection.hasAbandoned(this);
   }
 
-  boolean expectsResponse() {
+  public boolean expectsResponse() {
     return expectsResponse;
   }
 
   void setExpectsResponse(boolean expectsResponse) {
     this.expectsResponse = expectsResponse;
+  }
+
+  /**
+   * Returns whether its quota is in debt, which other connections may have caused since its start.
+   */
+  public boolean exceedsQuota() {
+    return connection.throttle.exceedsQuota(this);
   }
 
   void setTicket(ProduceWindow.Ticket ticket) {

@@ -42,7 +42,7 @@ final class RequestThrottle {
    */
   void startRequest(KafkaRequest request, ApiMessage data, Runnable handler) {
     Bucket bucket = findBucket(request);
-    long delayNanos = bucket == null ? 0 : bucket.getDelayNanos(getNanos());
+    long delayNanos = getDelayNanos(bucket);
     isWaiting = delayNanos > 0;
     if (isWaiting) {
       if (connection.isClosed() && loop.node.requestBudget.isHalfUsed()) {
@@ -103,12 +103,17 @@ final class RequestThrottle {
     recordBytes(request, findBucket(request), 0, byteCount);
   }
 
+  boolean exceedsQuota(KafkaRequest request) {
+    return getDelayNanos(findBucket(request)) > 0;
+  }
+
   /** Returns how long the client should wait after the response to {@code request}. */
   int getThrottleMillis(KafkaRequest request) {
-    Bucket bucket = findBucket(request);
-    return bucket == null
-        ? 0
-        : Ints.saturatedCast(TimeUnit.NANOSECONDS.toMillis(bucket.getDelayNanos(getNanos())));
+    return Ints.saturatedCast(TimeUnit.NANOSECONDS.toMillis(getDelayNanos(findBucket(request))));
+  }
+
+  private long getDelayNanos(@Nullable Bucket bucket) {
+    return bucket == null ? 0 : bucket.getDelayNanos(getNanos());
   }
 
   private void recordBytes(

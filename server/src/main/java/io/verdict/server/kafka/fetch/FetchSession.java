@@ -436,6 +436,8 @@ final class FetchSession implements ConnectionAttachment {
     hasNewError = false;
     responseCount++;
     int sizeBytes = 0;
+    // The fetches that wait together have all passed the quota. The next fetch waits for it.
+    boolean exceedsQuota = pending.request.exceedsQuota();
     for (SessionPartition partition : candidates) {
       if (partition.needsMetadataRefresh) {
         partition.needsMetadataRefresh = false;
@@ -446,7 +448,10 @@ final class FetchSession implements ConnectionAttachment {
       }
       // Buffered records are committed, so they are sent before a later error.
       Errors error = partition.bufferedBatches.isEmpty() ? partition.error : Errors.NONE;
-      BatchList records = partition.takeRecords(pending.maxBytes - sizeBytes, sizeBytes == 0);
+      BatchList records =
+          exceedsQuota
+              ? BatchList.EMPTY
+              : partition.takeRecords(pending.maxBytes - sizeBytes, sizeBytes == 0);
       boolean hasRecords = records.sizeInBytes() > 0;
       boolean isDelayed = !hasRecords && !partition.bufferedBatches.isEmpty();
       sizeBytes += records.sizeInBytes();

@@ -21,6 +21,7 @@ import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.PartitionKey;
 import io.verdict.server.kafka.connection.RefreshHold;
 import io.verdict.server.kafka.proxy.ProxySelector;
+import io.verdict.server.kafka.proxy.ProxySupport;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -44,11 +45,13 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
 
   private final KafkaLoop loop;
   private final FailoverQueue failovers;
+  private final ProxySupport proxySupport;
   private final MetadataCache cache = new MetadataCache();
 
   MetadataHandler(KafkaLoop loop, FailoverQueue failovers) {
     this.loop = loop;
     this.failovers = failovers;
+    proxySupport = ProxySupport.getShared(loop.getContext());
   }
 
   @Override
@@ -67,7 +70,7 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
 
   private void sendResponse(
       KafkaRequest request, MetadataRequestData data, Reachability reachability) {
-    int proxyId = ProxySelector.selectProxyId(request, reachability::isReachable);
+    int proxyId = ProxySelector.selectProxyId(request, proxySupport, reachability::isReachable);
     if (!isCacheable(data)) {
       MetadataResponseData response = createResponse(request, data, reachability, proxyId);
       request.sendResponse(response);

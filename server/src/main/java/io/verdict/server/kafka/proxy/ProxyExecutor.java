@@ -11,6 +11,7 @@ import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.runtime.HandlerFailures;
 import io.verdict.server.runtime.MemoryBudget;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -84,10 +85,20 @@ public final class ProxyExecutor {
         });
   }
 
-  /** No budget covers a send buffer, so the proxy repeats a read while that buffer is full. */
+  /** No budget covers a send buffer, so a full one gets only a read's offsets. */
   private static void sendResponse(
       Connection connection, long requestId, @Nullable OperationResult result) {
-    boolean isDropped = result != null && !result.batches().isEmpty() && !connection.isWritable();
-    connection.send(new ProxyResponse(requestId, isDropped ? null : result));
+    OperationResult sent =
+        result == null || connection.isWritable()
+            ? result
+            : new OperationResult(
+                result.errorCode(),
+                result.errorMessage(),
+                result.offset(),
+                result.logStartOffset(),
+                result.timestamp(),
+                result.leaderEpoch(),
+                List.of());
+    connection.send(new ProxyResponse(requestId, sent));
   }
 }

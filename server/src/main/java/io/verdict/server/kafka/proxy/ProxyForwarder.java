@@ -1,6 +1,7 @@
 package io.verdict.server.kafka.proxy;
 
 import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ProxyMessage.AppendBatch;
 import io.verdict.protocol.message.ProxyMessage.OperationResult;
 import io.verdict.protocol.message.ProxyMessage.PartitionOperation;
@@ -38,6 +39,7 @@ public final class ProxyForwarder implements ClusterView.Listener {
 
   private final KafkaLoop loop;
   private final ProxyExecutor executor;
+  private final UpgradeGuard guard;
   private final ClusterView cluster;
   private final ProxyTiming timing;
   private final Map<Long, Attempt> attemptsByRequestId = new LinkedHashMap<>();
@@ -77,6 +79,7 @@ public final class ProxyForwarder implements ClusterView.Listener {
   public ProxyForwarder(KafkaLoop loop) {
     this.loop = loop;
     executor = new ProxyExecutor(loop);
+    guard = new UpgradeGuard(loop.getContext());
     cluster = loop.getContext().cluster();
     timing = new ProxyTiming(cluster.getTiming());
     cluster.addListener(this);
@@ -119,7 +122,12 @@ public final class ProxyForwarder implements ClusterView.Listener {
       AppendBatch append,
       boolean isIdempotent,
       Consumer<OperationResult> callback) {
-    addCall(request.getConnection(), groupId, append, isIdempotent, request::isAbandoned, callback);
+    if (guard.admitBatch(request)) {
+      addCall(
+          request.getConnection(), groupId, append, isIdempotent, request::isAbandoned, callback);
+    } else {
+      callback.accept(NO_LEADER);
+    }
   }
 
   private void addCall(
@@ -156,13 +164,18 @@ public final class ProxyForwarder implements ClusterView.Listener {
       Call call = queue.unsentCalls.getFirst();
       if (sendCall(call)) {
         queue.unsentCalls.removeFirst();
-      } else if (mayRetry(call)) {
+      } else if (mayRetry(call) && !hasLeaderWithoutProxy(queue.groupId)) {
         scheduleRetry(queue);
         return;
       } else {
         completeCall(queue.unsentCalls.removeFirst(), NO_LEADER);
       }
     }
+  }
+
+  private boolean hasLeaderWithoutProxy(int groupId) {
+    Connection connection = cluster.getConnection(cluster.getLeaderId(groupId), groupId);
+    return connection != null && connection.isOpen() && !connection.supportsVersion(Versions.V4);
   }
 
   private boolean sendCall(Call call) {
@@ -219,7 +232,16 @@ public final class ProxyForwarder implements ClusterView.Listener {
       getQueues(queue.client).remove(queue.groupId, queue);
     }
     // A task, since the callback may forward another operation.
-    loop.postTask(loop.getContext().loopIndex(), caller -> call.callback().accept(result));
+    loop.postTask(
+        loop.getContext().loopIndex(),
+        caller -> {
+          if (result.errorCode() == NO_LEADER.errorCode()
+              && !cluster.hasQuorum(GroupIds.METADATA)) {
+            // After an error, kafkajs would ask this broker again, which may be the isolated one.
+            queue.client.close();
+          }
+          call.callback().accept(result);
+        });
   }
 
   private boolean mayRetry(Call call) {

@@ -6,7 +6,6 @@ import com.google.common.hash.Hashing;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.NodeIdentity;
-import io.verdict.protocol.net.Versions;
 import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import java.util.Comparator;
@@ -30,9 +29,12 @@ public final class ProxySelector {
    * Returns the proxy that the response to a Metadata request names, or {@code NO_NODE}. Rendezvous
    * hashing makes all brokers agree, and keeps a client's proxy while other brokers fail.
    */
-  public static int selectProxyId(KafkaRequest request, IntPredicate isReachable) {
+  public static int selectProxyId(
+      KafkaRequest request, ProxySupport support, IntPredicate isReachable) {
     KafkaConnection connection = request.getConnection();
-    if (request.getVersion() != METADATA_VERSION || !mayHaveProxy(connection)) {
+    if (request.getVersion() != METADATA_VERSION
+        || !connection.mayBeKafkajs()
+        || !support.canAllBrokersForward()) {
       return NodeIdentity.NO_NODE;
     }
     ClusterMetadata metadata = connection.loop.getMetadata();
@@ -53,14 +55,9 @@ public final class ProxySelector {
    */
   public static boolean isProxied(KafkaRequest request) {
     KafkaConnection connection = request.getConnection();
-    return mayHaveProxy(connection)
+    return connection.mayBeKafkajs()
         && request.getHeader().headerVersion() < 2
         && connection.loop.getBroker() != null;
-  }
-
-  private static boolean mayHaveProxy(KafkaConnection connection) {
-    return connection.mayBeKafkajs()
-        && connection.loop.getMetadata().getClusterVersion() >= Versions.V4;
   }
 
   private static long computeWeight(String client, int nodeId) {

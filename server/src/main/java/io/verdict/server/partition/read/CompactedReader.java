@@ -2,6 +2,7 @@ package io.verdict.server.partition.read;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.server.partition.Partition;
+import io.verdict.server.partition.batch.RecordBatches;
 import io.verdict.server.partition.log.CompactedLog;
 import io.verdict.server.partition.log.CompactedLog.Chunk;
 import io.verdict.server.partition.log.ControlEntry;
@@ -26,8 +27,8 @@ public final class CompactedReader {
 
   /** Batches in offset order, and the offset at which the next read continues. */
   public record Page(List<CompactedBatch> batches, long nextOffset) {
-    /** Returns at least one batch with records, if there is one. */
-    public ReadResult toReadResult(int maxBytes) {
+    /** Returns at least one batch with a record from {@code offset} on, if there is one. */
+    public ReadResult toReadResult(long offset, int maxBytes) {
       List<ByteBuffer> buffers = new ArrayList<>();
       int sizeBytes = 0;
       for (CompactedBatch batch : batches) {
@@ -35,12 +36,24 @@ public final class CompactedReader {
         if (sizeBytes > 0 && batchBytes > maxBytes - sizeBytes) {
           return new ReadResult(ReadResult.Status.OK, buffers, sizeBytes, batch.baseOffset());
         }
-        if (batchBytes > 0) {
+        if (hasRecordFrom(batch, offset)) {
           buffers.add(ByteBuffer.wrap(batch.records()));
           sizeBytes += batchBytes;
         }
       }
       return new ReadResult(ReadResult.Status.OK, buffers, sizeBytes, nextOffset);
+    }
+
+    /** kafkajs continues behind a batch's last record, and passes the rest one offset per fetch. */
+    private static boolean hasRecordFrom(CompactedBatch batch, long offset) {
+      long offsetDelta = offset - batch.baseOffset();
+      byte[] records = batch.records();
+      // More records than offsets below the requested one need no search.
+      return records.length > 0
+          && (RecordBatches.getRecordCount(records) > offsetDelta
+              || RecordBatches.findRecord(
+                      ByteBuffer.wrap(records), record -> record.getOffsetDelta() >= offsetDelta)
+                  != null);
     }
   }
 

@@ -257,7 +257,8 @@ public final class PartitionReader {
       compactedReader.readPage(
           offset,
           page ->
-              callback.accept(page == null ? createFailure(offset) : page.toReadResult(maxBytes)));
+              callback.accept(
+                  page == null ? createFailure(offset) : page.toReadResult(offset, maxBytes)));
       return;
     }
     int readBytes = Math.max(maxBytes, MIN_DISK_READ_BYTES);
