@@ -2,6 +2,7 @@ package io.verdict.server.runtime;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.verdict.runtime.Worker;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -84,12 +85,17 @@ public final class ThreadWorkerFactory implements Worker.Factory, AutoCloseable 
 
     private void runTasks() {
       try {
-        for (Task task = tasks.take(); task != STOP; task = tasks.take()) {
-          task.run();
-        }
+        while (runNextTask()) {}
       } catch (Throwable failure) {
         fatalErrorHandler.accept(failure);
       }
+    }
+
+    /** A variable of the caller's loop would keep an idle worker's last task on the heap. */
+    private boolean runNextTask() throws InterruptedException, IOException {
+      Task task = tasks.take();
+      task.run();
+      return task != STOP;
     }
   }
 }

@@ -2,10 +2,13 @@ package io.verdict.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.verdict.runtime.Disk.DiskFullException;
 import io.verdict.runtime.DiskSpace;
 import io.verdict.runtime.Worker;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -30,6 +33,26 @@ class ThreadWorkerFactoryTest {
     factory.abortWorkers();
 
     assertThat(failures).singleElement().isInstanceOf(DiskFullException.class);
+  }
+
+  @Test
+  void releasesTheLastTaskOfAnIdleWorker() {
+    try (ThreadWorkerFactory factory = new ThreadWorkerFactory("test", failure -> {})) {
+      WeakReference<Worker.Task> task = submitTask(factory.createWorker("disk"));
+
+      for (int count = 0; count < 100 && task.get() != null; count++) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+        System.gc();
+      }
+
+      assertThat(task.get()).isNull();
+    }
+  }
+
+  private static WeakReference<Worker.Task> submitTask(Worker worker) {
+    Worker.Task task = new CountDownLatch(1)::countDown;
+    worker.submit(task);
+    return new WeakReference<>(task);
   }
 
   @Test

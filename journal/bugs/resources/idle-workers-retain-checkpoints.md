@@ -1,0 +1,11 @@
+# Idle workers kept old checkpoints on the heap
+
+- **Found by:** an independent tester of the limits.
+- **Showed:** three brokers of 384 MiB had full offsets, records of 900 kB, stalled fsyncs, a pause and a restart. One exited with `OutOfMemoryError`.
+- **Wrong guess:** the cache, the page pool and the followers' unsynced entries were thought to exceed the 3/8 of the heap that the budgets leave. In a heap dump, they had about 46 MiB.
+- **Cause:** that dump had 340 MiB live, of which two checkpoints held 130 MiB, although only one runs at a time. A worker thread kept its last task in a local variable while it waited for the next.
+  The task of a segment's sync refers to its whole checkpoint, with a snapshot of all offsets and every unapplied entry. There are eight such workers, and seven of them run only when a checkpoint is overdue.
+  So each could keep a different old checkpoint indefinitely.
+- **Fix:** a worker takes and runs each task in a method of its own.
+- **Cost:** none.
+- **Test:** `ThreadWorkerFactoryTest.releasesTheLastTaskOfAnIdleWorker`.
