@@ -9,6 +9,8 @@ import java.time.Duration;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Sends requests whose keys collide in Kafka's hash tables. Each case takes many minutes if a table
@@ -40,6 +42,25 @@ class CollidingKeysTest {
     ByteBuffer frame = createFrame(ApiKeys.METADATA, 1).putInt(10_000);
     for (int index = 0; index < 10_000; index++) {
       putCollidingName(frame, index);
+    }
+    sendRequests(frame.flip(), 1);
+  }
+
+  /** A client retries these requests unchanged, so they must admit every topic of a cluster. */
+  @ParameterizedTest
+  @EnumSource(names = {"PRODUCE", "OFFSET_FOR_LEADER_EPOCH", "DELETE_RECORDS"})
+  void answersARequestForTheLargestNumberOfTopics(ApiKeys api) {
+    ByteBuffer frame =
+        switch (api) {
+          case PRODUCE -> createFrame(api, 8).putShort((short) -1).putShort((short) 1).putInt(1);
+          default -> createFrame(api, api.oldestVersion());
+        };
+    frame.putInt(10_000);
+    for (int index = 0; index < 10_000; index++) {
+      putCollidingName(frame, index).putInt(0);
+    }
+    if (api == ApiKeys.DELETE_RECORDS) {
+      frame.putInt(30_000);
     }
     sendRequests(frame.flip(), 1);
   }

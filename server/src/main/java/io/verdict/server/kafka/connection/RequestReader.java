@@ -52,8 +52,11 @@ public final class RequestReader extends ByteBufferAccessor {
    */
   private static final int MAX_HASHED_COUNT = 1_000;
 
-  /** The limit on a cluster's topics. The Metadata handler allocates its hash table only once. */
-  private static final int MAX_METADATA_TOPIC_COUNT = 10_000;
+  /**
+   * The limit on a cluster's topics, for the requests that a client fills by itself and cannot
+   * split. Their hash tables must never grow, also in a denial.
+   */
+  private static final int MAX_TOPIC_COUNT = 10_000;
 
   /** Kafka's coordinator copies the table of a member's protocols, which takes cubic time. */
   private static final int MAX_PROTOCOL_COUNT = 100;
@@ -108,13 +111,9 @@ public final class RequestReader extends ByteBufferAccessor {
   ApiMessage readBody(RequestHeader header) {
     switch (header.apiKey()) {
       // Only the first array, of topics, is hashed.
-      case PRODUCE,
-          ADD_PARTITIONS_TO_TXN,
-          OFFSET_FOR_LEADER_EPOCH,
-          OFFSET_DELETE,
-          DESCRIBE_PRODUCERS,
-          DELETE_RECORDS ->
-          maxNextArrayLength = MAX_HASHED_COUNT;
+      case PRODUCE, ADD_PARTITIONS_TO_TXN, OFFSET_FOR_LEADER_EPOCH, DELETE_RECORDS ->
+          maxNextArrayLength = MAX_TOPIC_COUNT;
+      case OFFSET_DELETE, DESCRIBE_PRODUCERS -> maxNextArrayLength = MAX_HASHED_COUNT;
       case JOIN_GROUP -> maxElementCount = MAX_PROTOCOL_COUNT;
       case DELETE_GROUPS,
           CREATE_TOPICS,
@@ -122,7 +121,7 @@ public final class RequestReader extends ByteBufferAccessor {
           CREATE_PARTITIONS,
           INCREMENTAL_ALTER_CONFIGS ->
           maxElementCount = MAX_HASHED_COUNT;
-      case METADATA -> maxElementCount = MAX_METADATA_TOPIC_COUNT;
+      case METADATA -> maxElementCount = MAX_TOPIC_COUNT;
       default -> {}
     }
     short version = header.apiVersion();
