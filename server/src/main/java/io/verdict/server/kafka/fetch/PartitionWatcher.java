@@ -31,7 +31,8 @@ final class PartitionWatcher implements Watcher {
   private static final EndTransactionMarker GAP_MARKER =
       new EndTransactionMarker(ControlRecordType.COMMIT, 0);
 
-  private static final int MAX_EXCESS_READ_BYTES_PER_NODE = 16 << 20;
+  /** The running disk reads of a node may exceed their limits by one part in this of the heap. */
+  private static final int EXCESS_READ_HEAP_DIVISOR = 16;
 
   /** Decoding and sending this much delays an iteration by about half a millisecond. */
   private static final int MAX_PACED_READ_BYTES = 128 << 10;
@@ -46,13 +47,21 @@ final class PartitionWatcher implements Watcher {
   private final Int2ObjectHashMap<PartitionWatch> firstWatchByGroup = new Int2ObjectHashMap<>();
 
   /**
-   * The bytes by which the disk reads in progress may exceed their limits, since each returns at
-   * least one batch. It is separate, so that a stalled disk leaves memory for cached records.
+   * A disk read can exceed its limit by one batch, which an earlier {@code max.message.bytes} may
+   * have admitted. The sessions' budgets do not cover that, so that a stalled disk leaves memory
+   * for cached records.
    */
-  private final MemoryBudget excessReadBudget;
+  private final long maxDiskReadCount;
 
-  /** The watches that wait for {@link #excessReadBudget}, oldest first. */
+  /** The watches that wait for the end of a disk read, oldest first. */
   private final Set<PartitionWatch> queuedWatches = new LinkedHashSet<>();
+
+  private int diskReadCount;
+
+  /** The reads that wait in {@link #background}. */
+  private int submittedReadCount;
+
+  private boolean isResumingWatches;
 
   private record Delivery(PartitionWatch watch, Update update) implements Consumer<KafkaLoop> {
     @Override
@@ -64,8 +73,9 @@ final class PartitionWatcher implements Watcher {
   PartitionWatcher(KafkaLoop loop) {
     this.loop = loop;
     background = loop.getContext().background();
-    excessReadBudget =
-        new MemoryBudget(MAX_EXCESS_READ_BYTES_PER_NODE / loop.getContext().loopCount(), null);
+    long excessReadBytes =
+        loop.node.memory.getHeapBytes() / EXCESS_READ_HEAP_DIVISOR / loop.getContext().loopCount();
+    maxDiskReadCount = Math.max(1, excessReadBytes / TopicConfig.MAX_MESSAGE_BYTES_LIMIT);
     Broker broker = loop.getBroker();
     if (broker != null) {
       broker.addListener(partition -> pollGroup(partition.getGroupId()));
@@ -202,19 +212,24 @@ final class PartitionWatcher implements Watcher {
       return;
     }
     watch.isBlocked = true;
+    submittedReadCount++;
     // A consumer that has only just fallen behind the cache passes the replays.
     background.submitTask(
         BackgroundQueue.Kind.REPLAY,
         /* rank= */ partition.getLastStableOffset() - watch.nextOffset,
         /* sizeBytes= */ 0,
-        () -> startDiskRead(watch, partition));
+        () -> {
+          submittedReadCount--;
+          startDiskRead(watch, partition);
+          resumeQueuedWatches();
+        });
   }
 
   private void startDiskRead(PartitionWatch watch, Partition partition) {
     if (watch.isCancelled) {
       return;
     }
-    if (excessReadBudget.getAvailableBytes() <= 0) {
+    if (diskReadCount >= maxDiskReadCount) {
       queuedWatches.add(watch);
       return;
     }
@@ -225,11 +240,7 @@ final class PartitionWatcher implements Watcher {
       return;
     }
     background.chargeBytes(maxBytes);
-    int maxBatchBytes =
-        Math.max(
-            partition.getTopicConfig().maxMessageBytes(), TopicConfig.DEFAULT.maxMessageBytes());
-    int excessBytes = Math.max(0, maxBatchBytes - maxBytes);
-    excessReadBudget.reserveBytes(excessBytes);
+    diskReadCount++;
     watch.budget.reserveBytes(maxBytes);
     partition
         .getReader()
@@ -237,7 +248,7 @@ final class PartitionWatcher implements Watcher {
             watch.nextOffset,
             maxBytes,
             result -> {
-              excessReadBudget.releaseBytes(excessBytes);
+              diskReadCount--;
               watch.budget.releaseBytes(maxBytes);
               background.chargeBytes(
                   Math.max(result.sizeBytes(), MIN_READ_CHARGE_BYTES) - maxBytes);
@@ -250,11 +261,23 @@ final class PartitionWatcher implements Watcher {
             });
   }
 
+  /** Resumes only as many as can start, since the others would be queued again after each read. */
   private void resumeQueuedWatches() {
-    while (!queuedWatches.isEmpty() && excessReadBudget.getAvailableBytes() > 0) {
-      PartitionWatch watch = queuedWatches.iterator().next();
-      queuedWatches.remove(watch);
-      resumeWatch(watch);
+    if (isResumingWatches) {
+      return;
+    }
+    isResumingWatches = true;
+    try {
+      // The first one ignores the submitted reads, which pacing can keep above the limit for long.
+      for (int waitingCount = 0;
+          !queuedWatches.isEmpty() && diskReadCount + waitingCount < maxDiskReadCount;
+          waitingCount = submittedReadCount) {
+        PartitionWatch watch = queuedWatches.iterator().next();
+        queuedWatches.remove(watch);
+        resumeWatch(watch);
+      }
+    } finally {
+      isResumingWatches = false;
     }
   }
 

@@ -35,7 +35,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
-/** One simulated node with both roles and one event loop, and a topic to fetch from it. */
+/** One simulated node with both roles, and a topic to fetch from it. */
 final class FetchFixture {
   static final String TOPIC = "orders";
   static final int PARTITION_COUNT = 6;
@@ -48,7 +48,8 @@ final class FetchFixture {
   private final VerdictAdmin admin;
   private final VerdictProducer<byte[], byte[]> producer;
   private final SimulatedKeyValueStores stores = new SimulatedKeyValueStores(simulator.getRandom());
-  private SimulatedProcess process;
+  private final int loopCount;
+  SimulatedProcess process;
   private int nextKey;
 
   FetchFixture() {
@@ -56,6 +57,11 @@ final class FetchFixture {
   }
 
   FetchFixture(AccessPolicy policy) {
+    this(policy, 1);
+  }
+
+  FetchFixture(AccessPolicy policy, int loopCount) {
+    this.loopCount = loopCount;
     startProcess(policy);
     EventLoop clientLoop = simulator.startProcess("client", 1).getLoops().get(0);
     Map<String, String> properties = Map.of("bootstrap.servers", "node0:9092");
@@ -71,7 +77,7 @@ final class FetchFixture {
   }
 
   private void startProcess(AccessPolicy policy) {
-    process = simulator.startProcess("node0", 1);
+    process = simulator.startProcess("node0", loopCount);
     nodeLoop = process.getLoops().get(0);
     kafkaNode = startNode(policy).getKafkaNode();
     simulator.runFor(Duration.ofSeconds(5));
@@ -96,7 +102,7 @@ final class FetchFixture {
             address,
             address,
             null,
-            1,
+            loopCount,
             Timing.DEFAULT);
     NodeEnvironment environment =
         new NodeEnvironment(process, disk, process, stores, simulator.getRandom(), () -> 0);

@@ -7,11 +7,15 @@ import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.security.Acl;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
+import io.verdict.server.kafka.connection.KafkaLoop;
+import io.verdict.server.runtime.MemoryBudget;
+import io.verdict.server.runtime.MemoryConfig;
 import io.verdict.server.security.AccessPolicy;
 import io.verdict.testkit.simulator.DiskOperation;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -21,6 +25,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every partition of every session makes progress. */
 class FetchSessionTest {
@@ -108,6 +113,35 @@ class FetchSessionTest {
 
     assertThat(consumers)
         .allSatisfy(consumer -> assertThat(consumer.positions.values()).containsOnly(1L));
+  }
+
+  @Test
+  void boundsTheReadAheadOfBatchesAboveALoweredTopicLimit() {
+    String key = "max.message.bytes";
+    fixture.performOperation(
+        new AdminOperation.ConfigureTopic(FetchFixture.TOPIC, Map.of(key, "8388608"), List.of()));
+    new SimulatedConsumer(fixture).produceRecord(0, 8_000_000);
+    fixture.performOperation(
+        new AdminOperation.ConfigureTopic(FetchFixture.TOPIC, Map.of(), List.of(key)));
+    fixture.evictRecords();
+    fixture.limitResponseMemory(64 << 20);
+    List<SimulatedConsumer> consumers =
+        Stream.generate(() -> new SimulatedConsumer(fixture, 0)).limit(40).toList();
+    fixture.disk.stallOperation(DiskOperation.FILE_READ, Duration.ofSeconds(1));
+    for (SimulatedConsumer consumer : consumers) {
+      consumer.maxWaitMillis = 0;
+      consumer.fetchRecords();
+    }
+
+    fixture.simulator.runFor(Duration.ofSeconds(2));
+
+    assertThat(fixture.kafkaNode.getResources().responseBudget.getAvailableBytes())
+        .isGreaterThan(-MemoryConfig.DEFAULT.heapBytes() / 16);
+    for (int count = 0; count < 10; count++) {
+      consumers.forEach(SimulatedConsumer::fetchRecords);
+      fixture.simulator.runFor(Duration.ofMillis(200));
+    }
+    assertThat(consumers).allMatch(consumer -> consumer.positions.get(0) == 1);
   }
 
   @Test

@@ -5,13 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaTransport;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.FetchSessionHandler;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -36,6 +46,10 @@ final class SimulatedConsumer implements KafkaTransport {
   int maxBytes = Integer.MAX_VALUE;
   int partitionMaxBytes = 1 << 20;
   Errors expectedError = Errors.NONE;
+
+  /** The partitions that must report NOT_LEADER_OR_FOLLOWER instead. */
+  final Set<Integer> unavailableIndexes = new HashSet<>();
+
   boolean isReading = true;
   boolean isClosed;
 
@@ -92,6 +106,28 @@ final class SimulatedConsumer implements KafkaTransport {
                 (FetchResponse) AbstractResponse.parseResponse(bytes, header), version));
   }
 
+  /** Writes one batch, which may exceed the limit of a native producer. */
+  void produceRecord(int partitionIndex, int valueBytes) {
+    var partition =
+        new PartitionProduceData()
+            .setIndex(partitionIndex)
+            .setRecords(
+                MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[valueBytes])));
+    ProduceRequestData data = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(10_000);
+    data.topicData()
+        .add(new TopicProduceData().setTopicId(topicId).setPartitionData(List.of(partition)));
+    ProduceRequest request = ProduceRequest.builder(data).build();
+    RequestHeader header = new RequestHeader(ApiKeys.PRODUCE, request.version(), clientId, 3);
+    response = new CompletableFuture<>();
+    fixture.nodeLoop.execute(() -> connection.receiveRequest(request.serializeWithHeader(header)));
+    assertThat(AbstractResponse.parseResponse(fixture.awaitResult(response), header).errorCounts())
+        .containsOnlyKeys(Errors.NONE);
+  }
+
+  void closeConnection() {
+    fixture.nodeLoop.execute(connection::receiveEndOfStream);
+  }
+
   /** Sends a Metadata request, whose response is ignored. */
   void requestMetadata() {
     MetadataRequest request = MetadataRequest.Builder.allTopics().build();
@@ -109,7 +145,11 @@ final class SimulatedConsumer implements KafkaTransport {
         .responseData(session.sessionTopicNames(), version)
         .forEach(
             (partition, data) -> {
-              assertThat(data.errorCode()).isEqualTo(expectedError.code());
+              Errors error =
+                  unavailableIndexes.contains(partition.partition())
+                      ? Errors.NOT_LEADER_OR_FOLLOWER
+                      : expectedError;
+              assertThat(data.errorCode()).isEqualTo(error.code());
               for (var batch : FetchResponse.recordsOrFail(data).batches()) {
                 Long position = positions.put(partition.partition(), batch.nextOffset());
                 if (!(allowsGaps && batch.isControlBatch())) {
