@@ -9,5 +9,5 @@
 - **Fix:** the records stay in arrays of at most 32 KiB, and are not copied. 3 of 3 runs pass at 184 MiB. The test and its heap are unchanged.
   On 400,000 valid and damaged batches, admission and digests equal those of the former code.
 - **Cost:** validating a batch of three small records takes about 0.8 µs instead of 0.4 µs, and the digest of 2.3 million records about 1 s instead of 0.6 s (thread CPU time on a loaded machine).
-- **Limit:** the Snappy library still allocates one array for a block. No budget covers the sum of the threads' 32 MiB.
+- **Limit:** the Snappy library still allocates one array for a block. [A later fix](../resources/concurrent-decompressions.md) limits the sum of the threads' 32 MiB.
 - **Tests:** `BatchCompressionTest.allocatesOneCopyOfTheDecompressedRecords`, and `SmallHeapFuzzIT`.

@@ -36,12 +36,17 @@ public final class BatchCompression {
     return Compression.of(getType(batch)).build();
   }
 
-  static ByteBuf decompressStoredBatch(ByteBuffer batch) throws IOException {
-    if (getType(batch) == CompressionType.NONE) {
+  static ByteBuf decompressStoredBatch(ByteBuffer batch, DecompressionPermit permit)
+      throws IOException {
+    CompressionType type = getType(batch);
+    if (type == CompressionType.NONE) {
       return Unpooled.wrappedBuffer(slicePayload(batch));
     }
+    if (type == CompressionType.SNAPPY) {
+      permit.acquireForSize(validateSnappySizes(slicePayload(batch)));
+    }
     try (InputStream input = openStream(batch)) {
-      return readSegments(input, Integer.MAX_VALUE);
+      return readSegments(input, Integer.MAX_VALUE, permit);
     }
   }
 
@@ -49,16 +54,16 @@ public final class BatchCompression {
    * Requires a compressed batch. Limits the size, and refuses the streams that Java decodes and
    * librdkafka does not.
    */
-  static ByteBuf decompressNewBatch(ByteBuffer batch) throws IOException {
+  static ByteBuf decompressNewBatch(ByteBuffer batch, DecompressionPermit permit) throws IOException {
     CompressionType type = getType(batch);
     ByteBuffer payload = slicePayload(batch);
 
     if (type == CompressionType.SNAPPY) {
-      validateSnappySizes(payload);
+      permit.acquireForSize(validateSnappySizes(payload));
     }
     try (InputStream input =
         type == CompressionType.GZIP ? new GzipStream(payload) : openStream(batch)) {
-      ByteBuf content = readSegments(input, MAX_DECOMPRESSED_BYTES + 1);
+      ByteBuf content = readSegments(input, MAX_DECOMPRESSED_BYTES + 1, permit);
       checkFormat(
           content.readableBytes() <= MAX_DECOMPRESSED_BYTES, "decompressed size exceeds 32 MiB");
       if (input instanceof GzipStream gzip) {
@@ -71,9 +76,10 @@ public final class BatchCompression {
   }
 
   /** Reads up to {@code maxBytes} without a second copy. The result needs no release. */
-  private static ByteBuf readSegments(InputStream input, int maxBytes) throws IOException {
+  private static ByteBuf readSegments(InputStream input, int maxBytes, DecompressionPermit permit) throws IOException {
     List<ByteBuf> segments = new ArrayList<>();
     for (int totalBytes = 0; totalBytes < maxBytes; ) {
+      permit.acquireForSize(totalBytes);
       int capacity = Math.min(Math.max(totalBytes, SegmentInput.WINDOW_BYTES), MAX_SEGMENT_BYTES);
       byte[] segment = new byte[Math.min(capacity, maxBytes - totalBytes)];
       int length = input.readNBytes(segment, 0, segment.length);
@@ -134,24 +140,29 @@ public final class BatchCompression {
   /**
    * The Snappy library allocates the sizes that its input declares, and throws an {@link Error} for
    * some. The input is one raw block, or a header and blocks with a length prefix.
+   *
+   * @return the decompressed size of the largest block
    */
-  private static void validateSnappySizes(ByteBuffer input) {
+  private static int validateSnappySizes(ByteBuffer input) {
     if (input.remaining() < SNAPPY_HEADER_BYTES || input.getLong(0) != SNAPPY_MAGIC) {
-      validateSnappyBlock(input);
-      return;
+      return validateSnappyBlock(input);
     }
+    int maxBlockBytes = 0;
     input.position(SNAPPY_HEADER_BYTES);
     while (input.hasRemaining()) {
       int length = input.getInt();
       checkFormat(length > 0 && length <= input.remaining(), "Snappy block length is out of range");
-      validateSnappyBlock(input.slice(input.position(), length));
+      maxBlockBytes =
+          Math.max(maxBlockBytes, validateSnappyBlock(input.slice(input.position(), length)));
       input.position(input.position() + length);
     }
+    return maxBlockBytes;
   }
 
-  private static void validateSnappyBlock(ByteBuffer block) {
+  private static int validateSnappyBlock(ByteBuffer block) {
     int size = ByteUtils.readUnsignedVarint(block);
     checkFormat(size >= 0 && size <= MAX_DECOMPRESSED_BYTES, "decompressed size exceeds 32 MiB");
+    return size;
   }
 
   private static final class GzipStream extends GZIPInputStream {

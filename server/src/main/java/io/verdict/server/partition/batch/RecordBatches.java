@@ -103,14 +103,14 @@ public final class RecordBatches {
           .formatted(producerId, epoch, sequence);
     }
     long maxTimestamp;
-    try {
+    try (DecompressionPermit permit = new DecompressionPermit()) {
       maxTimestamp =
           validateRecords(
               new RecordCursor(
                   buffer,
                   (attributes & COMPRESSION_MASK) == 0
                       ? new SegmentInput(batch, RECORDS)
-                      : new SegmentInput(BatchCompression.decompressNewBatch(buffer))));
+                      : new SegmentInput(BatchCompression.decompressNewBatch(buffer, permit)), permit));
     } catch (IOException | RuntimeException e) {
       // The decompressors report malformed input with many unchecked exception types.
       return "Batch has malformed records: " + e;
@@ -132,13 +132,13 @@ public final class RecordBatches {
     if (sliceChecksummedBytes(first).equals(sliceChecksummedBytes(second))) {
       return true;
     }
-    RecordCursor firstRecords = RecordCursor.openBatch(first);
-    RecordCursor secondRecords = RecordCursor.openBatch(second);
+    try (RecordCursor firstRecords = RecordCursor.openBatch(first);
+    RecordCursor secondRecords = RecordCursor.openBatch(second)) {
     while (firstRecords.readRecord() && secondRecords.readRecord()) {
       if (!firstRecords.getEncodedContent().equals(secondRecords.getEncodedContent())) {
         return false;
       }
-    }
+    }}
     return true;
   }
 
@@ -148,21 +148,21 @@ public final class RecordBatches {
 
   /** Passes {@code visitor} a cursor at each record of a valid batch. */
   public static void visitRecords(byte[] batch, Consumer<RecordCursor> visitor) {
-    RecordCursor records = RecordCursor.openBatch(ByteBuffer.wrap(batch));
+    try (RecordCursor records = RecordCursor.openBatch(ByteBuffer.wrap(batch))) {
     while (records.readRecord()) {
       visitor.accept(records);
-    }
+    }}
   }
 
-  /** Returns a cursor at the first record of a valid batch that meets {@code condition}. */
+  /** Returns a closed cursor at the first record of a valid batch that meets {@code condition}. */
   public static @Nullable RecordCursor findRecord(
       ByteBuffer batch, Predicate<RecordCursor> condition) {
-    RecordCursor records = RecordCursor.openBatch(batch);
+    try (RecordCursor records = RecordCursor.openBatch(batch)) {
     while (records.readRecord()) {
       if (condition.test(records)) {
         return records;
       }
-    }
+    }}
     return null;
   }
 

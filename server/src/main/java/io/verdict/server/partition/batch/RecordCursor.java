@@ -2,6 +2,7 @@ package io.verdict.server.partition.batch;
 
 import static io.verdict.server.partition.batch.RecordBatches.checkFormat;
 
+import com.google.errorprone.annotations.MustBeClosed;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,9 +14,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Iterates over the records of a batch. Admission and all readers use it, so whatever was stored
  * can be read. Kafka's decoder would allocate over 100 bytes for each header of 2 bytes.
+ *
+ * <p>The thread that opens a cursor must close it in the same call, and must not keep its buffers.
  */
-public final class RecordCursor {
+public final class RecordCursor implements AutoCloseable {
   private final SegmentInput records;
+  private final DecompressionPermit permit;
   private final long baseOffset;
   private final long baseTimestamp;
   private int remainingCount;
@@ -31,21 +35,33 @@ public final class RecordCursor {
   private int valueLength;
 
   /** Takes a batch, and its {@code records} after decompression. */
-  RecordCursor(ByteBuffer batch, SegmentInput records) {
+  RecordCursor(ByteBuffer batch, SegmentInput records, DecompressionPermit permit) {
     this.records = records;
+    this.permit = permit;
     baseOffset = batch.getLong(RecordBatches.BASE_OFFSET);
     baseTimestamp = batch.getLong(RecordBatches.BASE_TIMESTAMP);
     remainingCount = batch.getInt(RecordBatches.RECORD_COUNT);
   }
 
   /** Opens a batch that any release has admitted or compacted, so it applies no limit. */
+  @MustBeClosed
   public static RecordCursor openBatch(ByteBuffer batch) {
+    DecompressionPermit permit = new DecompressionPermit();
     try {
       return new RecordCursor(
-          batch, new SegmentInput(BatchCompression.decompressStoredBatch(batch)));
+          batch, new SegmentInput(BatchCompression.decompressStoredBatch(batch, permit)), permit);
     } catch (IOException e) {
+      permit.close();
       throw new UncheckedIOException(e);
+    } catch (RuntimeException e) {
+      permit.close();
+      throw e;
     }
+  }
+
+  @Override
+  public void close() {
+    permit.close();
   }
 
   /**

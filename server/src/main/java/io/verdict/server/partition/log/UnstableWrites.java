@@ -132,13 +132,13 @@ final class UnstableWrites {
   /** Returns copies, because a slice would keep a dropped write on the heap. */
   private static List<ByteBuffer> listKeys(QueuedWrite write) {
     List<ByteBuffer> keys = new ArrayList<>();
-    RecordCursor records = RecordCursor.openBatch(write.entry.getBatch());
+    try (RecordCursor records = RecordCursor.openBatch(write.entry.getBatch())) {
     while (records.readRecord()) {
       ByteBuf key = records.getKey();
       if (key != null) {
         keys.add(ByteBuffer.wrap(ByteBufUtil.getBytes(key)));
       }
-    }
+    }}
     return keys;
   }
 }

@@ -75,7 +75,7 @@ final class FoundBatches {
       return List.of();
     }
     List<FoundRecord> records = new ArrayList<>();
-    RecordCursor cursor = RecordCursor.openBatch(write.getBatch());
+    try (RecordCursor cursor = RecordCursor.openBatch(write.getBatch())) {
     while (recordBytes < FindRecords.MAX_RECORD_BYTES && cursor.readRecord()) {
       long sizeBytes =
           cursor.getEncodedRecord().readableBytes()
@@ -84,7 +84,7 @@ final class FoundBatches {
       if (sizeBytes <= MAX_SINGLE_RECORD_BYTES) {
         records.add(copyRecord(cursor));
       }
-    }
+    }}
     return records;
   }
 

@@ -2,6 +2,7 @@ package io.verdict.server.partition.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.ThreadMXBean;
 import io.verdict.server.partition.BrokerFixture;
 import io.verdict.server.partition.compaction.CompactionFilter;
@@ -12,9 +13,13 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import net.jpountz.lz4.LZ4FrameOutputStream;
 import net.jpountz.lz4.LZ4FrameOutputStream.BLOCKSIZE;
 import net.jpountz.lz4.LZ4FrameOutputStream.FLG.Bits;
@@ -25,6 +30,7 @@ import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -47,6 +53,48 @@ class BatchCompressionTest {
 
     assertThat(admittedBytes - startBytes).isLessThan(contentBytes * 3L / 2);
     assertThat(endBytes - admittedBytes).isLessThan(contentBytes * 3L / 2);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"GZIP", "SNAPPY"})
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void limitsTheThreadsThatHoldALargeBatch(CompressionType type) throws InterruptedException {
+    byte[] value = new byte[(int) DecompressionPermit.MAX_SMALL_BATCH_BYTES + (1 << 20)];
+    byte[] batch = createBatch(type, new SimpleRecord(1, value));
+    byte[] retry = createBatch(type, new SimpleRecord(2, value));
+    AtomicInteger holderCount = new AtomicInteger();
+    CountDownLatch release = new CountDownLatch(1);
+    Runnable holdBatch =
+        () ->
+            RecordBatches.visitRecords(
+                batch,
+                record -> {
+                  holderCount.incrementAndGet();
+                  Uninterruptibles.awaitUninterruptibly(release);
+                  // A holder opens further batches, although no permit is free.
+                  RecordBatches.haveSameRecords(ByteBuffer.wrap(batch), ByteBuffer.wrap(retry));
+                });
+    List<Thread> threads =
+        Stream.generate(() -> new Thread(holdBatch))
+            .limit(DecompressionPermit.PERMIT_COUNT + 2)
+            .toList();
+    try {
+      threads.forEach(Thread::start);
+      while (holderCount.get() < DecompressionPermit.PERMIT_COUNT
+          || !threads.stream().allMatch(thread -> thread.getState() == Thread.State.WAITING)) {
+        Thread.sleep(10);
+      }
+
+      assertThat(holderCount).hasValue(DecompressionPermit.PERMIT_COUNT);
+      assertThat(RecordBatches.validateBatch(createBatch(type, new SimpleRecord(1, new byte[9]))))
+          .isNull();
+    } finally {
+      release.countDown();
+    }
+    for (Thread thread : threads) {
+      thread.join();
+    }
+    assertThat(holderCount).hasValue(threads.size());
   }
 
   @ParameterizedTest
