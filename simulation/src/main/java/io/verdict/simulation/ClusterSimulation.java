@@ -68,6 +68,7 @@ public final class ClusterSimulation {
           MemoryUse.PRODUCER_CHECKS,
           MemoryUse.REMOTE_CLIENTS,
           MemoryUse.KAFKA_REQUESTS,
+          MemoryUse.KAFKA_SESSIONS,
           MemoryUse.KAFKA_RESPONSES);
 
   final RunContext context;

@@ -28,6 +28,8 @@ public enum MemoryUse {
   KAFKA_REQUESTS(8, Pool.SHARED),
   /** The records that were read for a fetch, and Kafka's unsent responses. */
   KAFKA_RESPONSES(8, Pool.SHARED),
+  /** The partitions of fetch sessions, and the refused batches that connections remember. */
+  KAFKA_SESSIONS(8, Pool.RESERVED),
   /** The commits that lack a vote. */
   VOTE_TALLIES(8, Pool.SHARED),
   /** The commits that a shard has queued or started. */
@@ -54,7 +56,7 @@ public enum MemoryUse {
     /** Together, these uses get three eighths of the heap. */
     SHARED(64),
     SEPARATE(32),
-    /** As {@link #SEPARATE}, for the uses that end work or let an operator connect. */
+    /** As {@link #SEPARATE}, for the uses that end work or let a client connect. */
     RESERVED(16);
 
     /** A use gets one part in this many of its limit, whatever the others hold. */

@@ -20,6 +20,9 @@ public final class NodeResources {
   /** Holds records that were read for a fetch, and responses until they are sent. */
   public final MemoryBudget responseBudget;
 
+  /** Holds what connections remember between their requests. */
+  public final MemoryBudget sessionBudget;
+
   final QuotaBuckets quotaBuckets = new QuotaBuckets();
   public final CommitQuotas commitQuotas = new CommitQuotas(quotaBuckets);
 
@@ -33,6 +36,7 @@ public final class NodeResources {
     loops = new AtomicReferenceArray<>(loopCount);
     requestBudget = memory.getBudget(MemoryUse.KAFKA_REQUESTS);
     responseBudget = memory.getBudget(MemoryUse.KAFKA_RESPONSES);
+    sessionBudget = memory.getBudget(MemoryUse.KAFKA_SESSIONS);
   }
 
   public void addLoop(KafkaLoop loop) {

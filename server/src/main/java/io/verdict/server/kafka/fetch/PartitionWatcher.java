@@ -10,7 +10,6 @@ import io.verdict.server.partition.Broker;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.read.ReadResult;
 import io.verdict.server.runtime.BackgroundQueue;
-import io.verdict.server.runtime.MemoryBudget;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

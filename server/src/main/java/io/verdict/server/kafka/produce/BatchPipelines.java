@@ -3,6 +3,7 @@ package io.verdict.server.kafka.produce;
 import io.verdict.server.kafka.connection.ConnectionAttachment;
 import io.verdict.server.kafka.connection.PartitionKey;
 import io.verdict.server.partition.batch.BatchSequence;
+import io.verdict.server.runtime.MemoryBudget;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,7 +26,14 @@ final class BatchPipelines implements ConnectionAttachment {
   private static final int MAX_PIPELINE_COUNT = 10_000;
   private static final int MAX_TOPIC_NAME_LENGTH = 249;
 
+  /** The heap of an entry of {@link #lastBatches} with the longest topic name. */
+  private static final int PIPELINE_BYTES = 512;
+
+  /** This many fit the memory that each connection is charged. */
+  private static final int GUARANTEED_PIPELINE_COUNT = 8;
+
   private final Runnable closeConnection;
+  private final MemoryBudget budget;
 
   /** The last batch of each pipeline, while that batch is in doubt. */
   private final Map<PipelineKey, Batch> lastBatches =
@@ -93,15 +101,27 @@ final class BatchPipelines implements ConnectionAttachment {
       predecessor = null;
       if (!isInDoubt) {
         lastBatches.remove(key, this);
-      } else if (lastBatches.size() > MAX_PIPELINE_COUNT) {
+      }
+      // An unanswered batch is charged as a request, so only a refusal starts this charge.
+      if (isInDoubt || budget.getUsedBytes() > 0) {
+        int chargedCount = Math.max(0, lastBatches.size() - GUARANTEED_PIPELINE_COUNT);
+        budget.reserveBytes((long) chargedCount * PIPELINE_BYTES - budget.getUsedBytes());
+      }
+      if (isInDoubt && lastBatches.size() > GUARANTEED_PIPELINE_COUNT && budget.isExhausted()) {
         // Forgetting a refusal is safe only together with the batches that follow it.
         closeConnection.run();
       }
     }
   }
 
-  BatchPipelines(Runnable closeConnection) {
+  BatchPipelines(Runnable closeConnection, MemoryBudget nodeBudget) {
     this.closeConnection = closeConnection;
+    budget = MemoryBudget.createFairShare((long) MAX_PIPELINE_COUNT * PIPELINE_BYTES, nodeBudget);
+  }
+
+  @Override
+  public void close() {
+    budget.close();
   }
 
   /** Returns null for a batch that has no sequence, or whose topic cannot exist. */

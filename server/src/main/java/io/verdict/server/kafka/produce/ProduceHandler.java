@@ -103,7 +103,9 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
     }
     KafkaConnection connection = request.getConnection();
     BatchPipelines pipelines =
-        connection.getAttachment(BatchPipelines.class, () -> new BatchPipelines(connection::close));
+        connection.getAttachment(
+            BatchPipelines.class,
+            () -> new BatchPipelines(connection::close, connection.loop.node.sessionBudget));
     ProduceResponseData response = new ProduceResponseData();
     KafkaTables.reserveCapacity(response.responses(), data.topicData().size());
     PendingResponse pending = new PendingResponse(() -> sendResponse(request, data, response));

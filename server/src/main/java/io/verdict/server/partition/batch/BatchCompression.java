@@ -54,7 +54,8 @@ public final class BatchCompression {
    * Requires a compressed batch. Limits the size, and refuses the streams that Java decodes and
    * librdkafka does not.
    */
-  static ByteBuf decompressNewBatch(ByteBuffer batch, DecompressionPermit permit) throws IOException {
+  static ByteBuf decompressNewBatch(ByteBuffer batch, DecompressionPermit permit)
+      throws IOException {
     CompressionType type = getType(batch);
     ByteBuffer payload = slicePayload(batch);
 
@@ -76,7 +77,8 @@ public final class BatchCompression {
   }
 
   /** Reads up to {@code maxBytes} without a second copy. The result needs no release. */
-  private static ByteBuf readSegments(InputStream input, int maxBytes, DecompressionPermit permit) throws IOException {
+  private static ByteBuf readSegments(InputStream input, int maxBytes, DecompressionPermit permit)
+      throws IOException {
     List<ByteBuf> segments = new ArrayList<>();
     for (int totalBytes = 0; totalBytes < maxBytes; ) {
       permit.acquireForSize(totalBytes);

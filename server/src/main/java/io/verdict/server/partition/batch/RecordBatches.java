@@ -110,7 +110,8 @@ public final class RecordBatches {
                   buffer,
                   (attributes & COMPRESSION_MASK) == 0
                       ? new SegmentInput(batch, RECORDS)
-                      : new SegmentInput(BatchCompression.decompressNewBatch(buffer, permit)), permit));
+                      : new SegmentInput(BatchCompression.decompressNewBatch(buffer, permit)),
+                  permit));
     } catch (IOException | RuntimeException e) {
       // The decompressors report malformed input with many unchecked exception types.
       return "Batch has malformed records: " + e;
@@ -133,12 +134,13 @@ public final class RecordBatches {
       return true;
     }
     try (RecordCursor firstRecords = RecordCursor.openBatch(first);
-    RecordCursor secondRecords = RecordCursor.openBatch(second)) {
-    while (firstRecords.readRecord() && secondRecords.readRecord()) {
-      if (!firstRecords.getEncodedContent().equals(secondRecords.getEncodedContent())) {
-        return false;
+        RecordCursor secondRecords = RecordCursor.openBatch(second)) {
+      while (firstRecords.readRecord() && secondRecords.readRecord()) {
+        if (!firstRecords.getEncodedContent().equals(secondRecords.getEncodedContent())) {
+          return false;
+        }
       }
-    }}
+    }
     return true;
   }
 
@@ -149,20 +151,22 @@ public final class RecordBatches {
   /** Passes {@code visitor} a cursor at each record of a valid batch. */
   public static void visitRecords(byte[] batch, Consumer<RecordCursor> visitor) {
     try (RecordCursor records = RecordCursor.openBatch(ByteBuffer.wrap(batch))) {
-    while (records.readRecord()) {
-      visitor.accept(records);
-    }}
+      while (records.readRecord()) {
+        visitor.accept(records);
+      }
+    }
   }
 
   /** Returns a closed cursor at the first record of a valid batch that meets {@code condition}. */
   public static @Nullable RecordCursor findRecord(
       ByteBuffer batch, Predicate<RecordCursor> condition) {
     try (RecordCursor records = RecordCursor.openBatch(batch)) {
-    while (records.readRecord()) {
-      if (condition.test(records)) {
-        return records;
+      while (records.readRecord()) {
+        if (condition.test(records)) {
+          return records;
+        }
       }
-    }}
+    }
     return null;
   }
 

@@ -148,8 +148,9 @@ public final class CompactionFilter {
     long maxTimestamp = RecordBatch.NO_TIMESTAMP;
     ByteBuffer batch = ByteBuffer.wrap(records);
     try (OutputStream compressor =
-        BatchCompression.getCompression(batch).wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2);
-      RecordCursor cursor = RecordCursor.openBatch(batch)) {
+            BatchCompression.getCompression(batch)
+                .wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2);
+        RecordCursor cursor = RecordCursor.openBatch(batch)) {
       while (cursor.readRecord()) {
         if (offsetDeltas.get(cursor.getOffsetDelta())) {
           ByteBuf record = cursor.getEncodedRecord();

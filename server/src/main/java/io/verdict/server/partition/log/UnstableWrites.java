@@ -133,12 +133,13 @@ final class UnstableWrites {
   private static List<ByteBuffer> listKeys(QueuedWrite write) {
     List<ByteBuffer> keys = new ArrayList<>();
     try (RecordCursor records = RecordCursor.openBatch(write.entry.getBatch())) {
-    while (records.readRecord()) {
-      ByteBuf key = records.getKey();
-      if (key != null) {
-        keys.add(ByteBuffer.wrap(ByteBufUtil.getBytes(key)));
+      while (records.readRecord()) {
+        ByteBuf key = records.getKey();
+        if (key != null) {
+          keys.add(ByteBuffer.wrap(ByteBufUtil.getBytes(key)));
+        }
       }
-    }}
+    }
     return keys;
   }
 }

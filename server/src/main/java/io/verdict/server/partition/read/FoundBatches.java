@@ -76,15 +76,16 @@ final class FoundBatches {
     }
     List<FoundRecord> records = new ArrayList<>();
     try (RecordCursor cursor = RecordCursor.openBatch(write.getBatch())) {
-    while (recordBytes < FindRecords.MAX_RECORD_BYTES && cursor.readRecord()) {
-      long sizeBytes =
-          cursor.getEncodedRecord().readableBytes()
-              + (1L + cursor.getHeaderCount()) * OBJECT_OVERHEAD_BYTES;
-      recordBytes += sizeBytes;
-      if (sizeBytes <= MAX_SINGLE_RECORD_BYTES) {
-        records.add(copyRecord(cursor));
+      while (recordBytes < FindRecords.MAX_RECORD_BYTES && cursor.readRecord()) {
+        long sizeBytes =
+            cursor.getEncodedRecord().readableBytes()
+                + (1L + cursor.getHeaderCount()) * OBJECT_OVERHEAD_BYTES;
+        recordBytes += sizeBytes;
+        if (sizeBytes <= MAX_SINGLE_RECORD_BYTES) {
+          records.add(copyRecord(cursor));
+        }
       }
-    }}
+    }
     return records;
   }
 

@@ -7,8 +7,6 @@ import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.security.Acl;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
-import io.verdict.server.kafka.connection.KafkaLoop;
-import io.verdict.server.runtime.MemoryBudget;
 import io.verdict.server.runtime.MemoryConfig;
 import io.verdict.server.security.AccessPolicy;
 import io.verdict.testkit.simulator.DiskOperation;
@@ -25,7 +23,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every partition of every session makes progress. */
 class FetchSessionTest {

@@ -19,15 +19,15 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.utils.internals.LogContext;
 
@@ -112,7 +112,8 @@ final class SimulatedConsumer implements KafkaTransport {
         new PartitionProduceData()
             .setIndex(partitionIndex)
             .setRecords(
-                MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[valueBytes])));
+                MemoryRecords.withRecords(
+                    Compression.NONE, new SimpleRecord(new byte[valueBytes])));
     ProduceRequestData data = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(10_000);
     data.topicData()
         .add(new TopicProduceData().setTopicId(topicId).setPartitionData(List.of(partition)));
