@@ -245,11 +245,10 @@ public final class PartitionLeader {
       long acceptedSequence =
           Math.max(state.getMinTimedSequence(), context.sequenceClock().getSequence());
       request.callback().onComplete(ErrorCode.SEQUENCE_EXPIRED, acceptedSequence);
-    } else if (previous == null && isSequenceTableFull(request.kind())) {
-      // A stock client retries OVERLOADED, and expiration makes room for it.
-      request.refuse(
-          request.kind() == WriteKind.IDEMPOTENT ? ErrorCode.OVERLOADED : ErrorCode.LIMIT_EXCEEDED);
-    } else if (previous == null && !partition.stateAccount.admitsNewProducer(request.kind())) {
+    } else if (previous == null
+        && (isSequenceTableFull(request.kind())
+            || !partition.stateAccount.admitsNewProducer(request.kind()))) {
+      // Clients retry OVERLOADED, and expiration makes room for them.
       request.refuse(ErrorCode.OVERLOADED);
     } else if (request.sequence() == request.lowestPendingSequence()) {
       appendWrite(request, request.sequence(), null);

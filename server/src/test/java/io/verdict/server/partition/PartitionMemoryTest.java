@@ -213,6 +213,25 @@ class PartitionMemoryTest {
   }
 
   @Test
+  void fullSequenceTableRefusesANewProducerRetriably() {
+    BrokerConfig defaults = BrokerConfig.DEFAULT;
+    fixture.getLeaderNode().brokerConfig =
+        new BrokerConfig(
+            defaults.deferralDelayPercent(),
+            defaults.blockingTimeout(),
+            defaults.producerRecheckInterval(),
+            defaults.idempotentProducerExpiration(),
+            defaults.retentionCheckInterval(),
+            defaults.chunkBytes(),
+            /* maxProducers= */ PRODUCER_COUNT,
+            defaults.maxOpenTransactions(),
+            defaults.minRelayBrokerCount());
+    fixture.restartAllNodes();
+
+    assertThat(admitProducers(100)).isEqualTo(PRODUCER_COUNT);
+  }
+
+  @Test
   void abortedBatchesNeverFillTheBudget() {
     fixture.restartWithLimit(MemoryUse.OPEN_TRANSACTIONS, 20_000);
     for (int count = 0; count < 2_000; count++) {

@@ -544,7 +544,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
     }
     return new Result(
         Errors.POLICY_VIOLATION,
-        "The transaction exceeds %d bytes in this partition, or the partition has too many producers"
+        "The transaction exceeds %d bytes in this partition"
             .formatted(Limits.MAX_TRANSACTION_BYTES));
   }
 
