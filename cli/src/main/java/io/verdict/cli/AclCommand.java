@@ -98,6 +98,7 @@ final class AclCommand {
   void addAcls(@Mixin AclOptions options, @Mixin ClientOptions client, @Mixin OutputOptions output)
       throws IOException {
     List<Acl> acls = options.createAcls();
+    acls.forEach(AclCommand::checkMatchesResources);
     try (VerdictAdmin admin = client.openAdmin()) {
       admin.performOperation(new AdminOperation.CreateAcls(acls));
       output.printReport(new AclList(acls), () -> "Added:\n" + formatAcls(acls));
@@ -134,6 +135,20 @@ final class AclCommand {
       if (output.json || !acls.isEmpty()) {
         output.printReport(new AclList(acls), () -> formatAcls(acls));
       }
+    }
+  }
+
+  /** A denial that matches nothing would leave the access open without a sign. */
+  private static void checkMatchesResources(Acl acl) {
+    String name = acl.resourceName();
+    if (name.equals(Acl.ANY_RESOURCE)) {
+      if (acl.prefixed()) {
+        throw new IllegalArgumentException("* already means every name, so omit --prefix");
+      }
+    } else if (acl.resourceType() == ResourceType.TOPIC && !name.matches("[\\w.-]+")) {
+      throw new IllegalArgumentException(
+          "No topic can match '%s'; repeat --topic for several topics, or use --prefix"
+              .formatted(name));
     }
   }
 

@@ -75,6 +75,15 @@ class ClientCommandsIT {
   }
 
   @Test
+  void refusesARuleThatCanMatchNothing() {
+    String command = "acl add --deny --principal User:a --operation read --topic ";
+
+    assertThat(runError(ExitCode.USAGE, command + "orders,audit")).contains("repeat --topic");
+    assertThat(runError(ExitCode.USAGE, command + "orders*")).contains("--prefix");
+    assertThat(runError(ExitCode.USAGE, command + "* --prefix")).contains("omit --prefix");
+  }
+
+  @Test
   void importsKeysOnlyFromAValidFile(@TempDir Path directory) throws IOException {
     Path file = Files.writeString(directory.resolve("keys"), "old-1\nold-2 \n");
     assertThat(runError(ExitCode.USAGE, "key import " + file)).contains("Line 2", "--exact");
