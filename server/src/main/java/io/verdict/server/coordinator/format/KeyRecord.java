@@ -23,7 +23,7 @@ public sealed interface KeyRecord {
     }
   }
 
-  /** A key that a handle has retained, or that committed before cluster version 4. */
+  /** A key without a commit time, which a handle may have retained. */
   @Tag(1)
   record Committed(TransactionId winner, long logIndex, boolean permanent) implements Commit {}
 
@@ -31,6 +31,16 @@ public sealed interface KeyRecord {
   @Tag(4)
   record DatedCommit(TransactionId winner, long logIndex, long commitTimeSeconds)
       implements Commit {}
+
+  /** A {@link DatedCommit} that a handle has retained, from cluster version 5 on. */
+  @Tag(5)
+  record RetainedCommit(TransactionId winner, long logIndex, long commitTimeSeconds)
+      implements Commit {
+    @Override
+    public boolean permanent() {
+      return true;
+    }
+  }
 
   /** A closed key. It never expires, but is no answer for a commit that had already expired. */
   sealed interface Closure extends KeyRecord {

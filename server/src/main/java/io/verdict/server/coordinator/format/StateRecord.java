@@ -56,7 +56,30 @@ public sealed interface StateRecord {
 
   /** Exempts a committed key from expiry, because a key handle was resolved to it. */
   @Tag(4)
-  record RetainKey(String key, TransactionId winner, long winnerLogIndex) implements StateRecord {}
+  record RetainKey(String key, TransactionId winner, long winnerLogIndex) implements KeyRetention {
+    @Override
+    public KeyRecord createKeyRecord() {
+      return new KeyRecord.Committed(winner, winnerLogIndex, true);
+    }
+  }
+
+  /** As {@link RetainKey}, but keeps the commit time. It needs cluster version 5. */
+  @Tag(61)
+  record RetainDatedKey(
+      String key, TransactionId winner, long winnerLogIndex, long commitTimeSeconds)
+      implements KeyRetention {
+    @Override
+    public KeyRecord createKeyRecord() {
+      return new KeyRecord.RetainedCommit(winner, winnerLogIndex, commitTimeSeconds);
+    }
+  }
+
+  /** Exempts a committed key from expiry. */
+  sealed interface KeyRetention extends StateRecord {
+    String key();
+
+    KeyRecord createKeyRecord();
+  }
 
   /** Issues an epoch on its home shard, and closes the producer's previous one. */
   @Tag(5)

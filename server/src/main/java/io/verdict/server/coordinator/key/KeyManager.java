@@ -11,6 +11,7 @@ import io.verdict.protocol.message.CoordinatorMessage.KeyStatus;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.KeyAge;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.TransactionId;
@@ -337,11 +338,12 @@ public final class KeyManager {
               connection.send(createStatus(request.requestId(), closure.createKeyRecord(index))));
     } else {
       if (hasHandle && record instanceof KeyRecord.Commit committed && !committed.permanent()) {
-        appendKeyRecord(
-            key,
-            new StateRecord.RetainKey(key, committed.winner(), committed.logIndex()),
-            index -> new KeyRecord.Committed(committed.winner(), committed.logIndex(), true),
-            index -> {});
+        StateRecord.KeyRetention retention =
+            metadata.getClusterVersion() >= Versions.V5
+                ? new StateRecord.RetainDatedKey(
+                    key, committed.winner(), committed.logIndex(), committed.commitTimeSeconds())
+                : new StateRecord.RetainKey(key, committed.winner(), committed.logIndex());
+        appendKeyRecord(key, retention, index -> retention.createKeyRecord(), index -> {});
       }
       // A handle's answer must wait until the record that makes it permanent is committed.
       log.runAfterCommit(() -> connection.send(createStatus(request.requestId(), record)));

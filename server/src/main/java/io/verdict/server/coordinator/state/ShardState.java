@@ -245,9 +245,8 @@ public final class ShardState {
           abort.transactionId(), new Decision.Abort(abort.reason(), abort.keyWinner(), index));
     } else if (record instanceof StateRecord.KeyClosure close) {
       store.putPermanentKey(close.key(), close.createKeyRecord(index));
-    } else if (record instanceof StateRecord.RetainKey retain) {
-      store.putPermanentKey(
-          retain.key(), new KeyRecord.Committed(retain.winner(), retain.winnerLogIndex(), true));
+    } else if (record instanceof StateRecord.KeyRetention retain) {
+      store.putPermanentKey(retain.key(), retain.createKeyRecord());
     } else if (record instanceof StateRecord.OpenEpoch open) {
       store.queueWrite(schema -> schema.putIssuedEpoch(open));
       applyOpen(open);

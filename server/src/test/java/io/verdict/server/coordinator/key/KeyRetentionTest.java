@@ -42,6 +42,18 @@ class KeyRetentionTest extends CoordinatorFixture {
   }
 
   @Test
+  void resolvedKeyKeepsItsCommitTimePermanently() {
+    commitKey(KEY);
+    long commitTimeSeconds = lookupKey(KEY).commitTimeSeconds();
+    assertThat(commitTimeSeconds).isPositive();
+
+    cluster.runCall(client, caller -> caller.resolveKey(KEY, producer.logTimesMillis()[KEY_SHARD]));
+    simulator.runFor(Duration.ofSeconds(100));
+
+    assertThat(lookupKey(KEY).commitTimeSeconds()).isEqualTo(commitTimeSeconds);
+  }
+
+  @Test
   void laterRetentionFreesFullDisksAndKeepsRecentKeys() {
     startCluster(StorageConfig.TINY, PERMANENT_CONFIG);
     int oldKeyCount = 8_000;
