@@ -13,3 +13,5 @@
   A fix needs an id from the metadata leader, and an import into running storage that is checkpointed before the log's first WAL record and happens once despite a crash.
 - **Test:** `MetadataRecoveryTest`: `keepsUnknownBrokersReplicaDespiteAnOutdatedSurvivor`, `secondRunContinuesFromTheOutdatedSurvivor`, and `keepsUnknownBrokersReplicaAfterTheOutdatedSurvivorContinued`, which now counts the records on disk instead of expecting an open replica.
   `NodeStorageTest.powerLossDuringArchivalLeavesTheLogOrItsArchive`.
+- **Since [offline recovery](../../decisions/offline-recovery.md):** a plan refuses to omit a broker that any inspected node has met, unless the operator excludes it. An excluded broker halts and erases nothing, and the expected failure tests that case.
+  Serving its records would need an import command, which has not been attempted again. `verdict log dump` reads them.
