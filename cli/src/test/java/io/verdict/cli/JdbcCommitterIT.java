@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import javax.transaction.xa.XAException;
@@ -299,6 +300,7 @@ class JdbcCommitterIT {
         lostHandles.add(commitSql(instance, id, "INSERT INTO carts VALUES ('lost')").handle());
       }
 
+      Handle lastHandle;
       try (PostgresqlServer standby = standbys.get(0)) {
         primary.crashServer();
         standby.startServer();
@@ -315,9 +317,18 @@ class JdbcCommitterIT {
         assertThat(instance.alerts)
             .<Handle>extracting(BranchAlert::handle)
             .containsExactlyInAnyOrderElementsOf(lostHandles);
+        lastHandle = commitCartAfterAFailover(instance, "promoted").handle();
       } finally {
         primary.startServer();
       }
+
+      // A return to the former primary loses the rows of the later timeline.
+      instance.dataSource.setUrl(primary.getUrl());
+      commitCartAfterAFailover(instance, "returned");
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () -> instance.alerts.stream().anyMatch(alert -> alert.handle().equals(lastHandle)));
     }
   }
 
@@ -557,6 +568,14 @@ class JdbcCommitterIT {
 
   private static Committed commitSql(String key, String sql) throws SQLException {
     return commitSql(checkout, key, sql);
+  }
+
+  /** The first call fails on a connection to the former server. */
+  private static Committed commitCartAfterAFailover(JdbcCheckout instance, String key) {
+    return await()
+        .atMost(TIMEOUT)
+        .ignoreExceptionsInstanceOf(SQLException.class)
+        .until(() -> commitSql(instance, key, "INSERT INTO carts VALUES ('')"), Objects::nonNull);
   }
 
   /** Commits no record. */

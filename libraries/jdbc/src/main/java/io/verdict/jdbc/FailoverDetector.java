@@ -84,7 +84,7 @@ final class FailoverDetector {
     if (!branches.isEmpty() && branches.getLast().timeline > timeline) {
       throw new SQLException("The resolver's connection leads to a former primary");
     }
-    return branches.stream().filter(branch -> branch.timeline < timeline).toList();
+    return branches.stream().filter(branch -> branch.timeline != timeline).toList();
   }
 
   private static XAException createCause(int errorCode, String result, Timeline timeline) {
