@@ -1,5 +1,7 @@
 package io.verdict.simulation;
 
+import java.time.Instant;
+import java.io.IOException;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -399,6 +401,22 @@ class BackupRaceTest extends BackupFixture {
 
     assertThat(readRecords(startCopy(clients.waitFor(point)), TOPIC))
         .isEqualTo(readRecords(scenario, TOPIC));
+  }
+
+  @Test
+  void pointAtTheTimeBeforeADeletionHasTheTopic() throws IOException {
+    List<Instant> times = new ArrayList<>();
+    createPointAround(
+        () -> {
+          times.add(clients.getNow());
+          scenario.runFor(Duration.ofMillis(5));
+          clients.waitFor(clients.admin.deleteTopicAsync(TOPIC));
+        });
+
+    Scenario restored = startCopy(catalog.findPoint(times.get(0)));
+
+    assertThat(restored.cluster.getMetadata().getTopic(TOPIC)).isNotNull();
+    assertThat(readRecords(restored, TOPIC).values()).containsExactly("kept");
   }
 
   /**

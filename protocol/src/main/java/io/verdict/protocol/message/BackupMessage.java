@@ -30,6 +30,8 @@ public sealed interface BackupMessage extends Message {
    * @param historyId changes with each restore, recovery and declared loss
    * @param isFinal whether the cluster is fenced, and the cut has all of its decisions and writes
    * @param wallClockMillis the controller's time before the shards were held
+   * @param endMillis its time after the last step, or 0 from release 0.4. The metadata and the
+   *     partitions may have changes up to it
    */
   @Tag(3)
   record Cut(
@@ -39,7 +41,8 @@ public sealed interface BackupMessage extends Message {
       boolean isFinal,
       long wallClockMillis,
       List<Integer> controllerIds,
-      List<GroupCut> groups)
+      List<GroupCut> groups,
+      @TaggedField(0) long endMillis)
       implements Response {}
 
   /**

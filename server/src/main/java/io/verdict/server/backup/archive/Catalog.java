@@ -142,7 +142,7 @@ public record Catalog(Archive archive) {
   }
 
   public static Instant getTime(Manifest manifest) {
-    return Instant.ofEpochMilli(manifest.totals().pointMillis());
+    return Instant.ofEpochMilli(manifest.totals().getTimeMillis());
   }
 
   /** Returns null if {@code chain} has no restore point. It reads only the chain's end. */

@@ -1,5 +1,6 @@
 package io.verdict.server.backup.archive;
 
+import io.verdict.protocol.message.BackupMessage.Cut;
 import io.verdict.protocol.codec.TaggedField;
 import java.util.List;
 
@@ -46,24 +47,36 @@ public record Manifest(
   /**
    * Summarizes the manifests of a chain.
    *
-   * @param pointMillis the time of the last restore point, or 0
+   * @param pointMillis the time of the last restore point's hold, after which commits are lost, or 0
    * @param unorderedCount the restore points before the last decrease of their times, which
    *     corrections of a clock cause. The times of the later ones are in ascending order
+   * @param endMillis the end of the last restore point's cut, or 0 from release 0.4
    */
   public record Totals(
-      long pointCount, long pointMillis, long sizeBytes, @TaggedField(0) long unorderedCount) {
-    public static final Totals NONE = new Totals(0, 0, 0, 0);
+      long pointCount,
+      long pointMillis,
+      long sizeBytes,
+      @TaggedField(0) long unorderedCount,
+      @TaggedField(1) long endMillis) {
+    public static final Totals NONE = new Totals(0, 0, 0, 0, 0);
 
-    public Totals addBytes(long addedBytes) {
-      return new Totals(pointCount, pointMillis, sizeBytes + addedBytes, unorderedCount);
+    /** Returns the time of the last restore point, which has no later change. */
+    long getTimeMillis() {
+      return Math.max(pointMillis, endMillis);
     }
 
-    public Totals addPoint(long wallClockMillis) {
+    public Totals addBytes(long addedBytes) {
+      return new Totals(pointCount, pointMillis, sizeBytes + addedBytes, unorderedCount, endMillis);
+    }
+
+    public Totals addPoint(Cut cut) {
+      boolean isOrdered = Math.max(cut.wallClockMillis(), cut.endMillis()) >= getTimeMillis();
       return new Totals(
           pointCount + 1,
-          wallClockMillis,
+          cut.wallClockMillis(),
           sizeBytes,
-          wallClockMillis < pointMillis ? pointCount : unorderedCount);
+          isOrdered ? unorderedCount : pointCount,
+          cut.endMillis());
     }
   }
 

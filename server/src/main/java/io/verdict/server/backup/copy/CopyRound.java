@@ -180,7 +180,7 @@ final class CopyRound {
         id,
         source.getOrigin(cut),
         isRestorable ? pointKind : Manifest.Kind.INCOMPLETE,
-        isRestorable ? totals.addPoint(cut.wallClockMillis()) : totals,
+        isRestorable ? totals.addPoint(cut) : totals,
         cut.controllerIds(),
         cut.groups().stream().map(group -> getCopy(group).withLogTime(group)).toList(),
         List.copyOf(objects),

@@ -130,7 +130,7 @@ public final class CutServer {
                                                   cut.isFinal(),
                                                   cut.wallClockMillis(),
                                                   cut.controllerIds(),
-                                                  cut.groups())
+                                                  cut.groups(), cut.endMillis())
                                               : createRefusal(request, failure))));
                   loop.schedule(
                       new BackupTiming(cluster.getTiming())

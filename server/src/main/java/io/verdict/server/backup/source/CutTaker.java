@@ -280,6 +280,7 @@ final class CutTaker {
         isFinal(),
         wallClockMillis,
         controllerIds,
-        List.copyOf(groups.values()));
+        List.copyOf(groups.values()),
+        loop.getWallClockMillis());
   }
 }
