@@ -1,7 +1,5 @@
 package io.verdict.simulation;
 
-import java.time.Instant;
-import java.io.IOException;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,7 +27,9 @@ import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.server.backup.archive.Manifest;
 import io.verdict.server.backup.call.Steps;
 import io.verdict.testkit.simulator.SimulatedNetwork;
+import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.verdict.server.backup.archive;
 
-import io.verdict.protocol.message.BackupMessage.Cut;
 import io.verdict.protocol.codec.TaggedField;
+import io.verdict.protocol.message.BackupMessage.Cut;
 import java.util.List;
 
 /**
@@ -47,7 +47,8 @@ public record Manifest(
   /**
    * Summarizes the manifests of a chain.
    *
-   * @param pointMillis the time of the last restore point's hold, after which commits are lost, or 0
+   * @param pointMillis the time of the last restore point's hold, after which commits are lost, or
+   *     0
    * @param unorderedCount the restore points before the last decrease of their times, which
    *     corrections of a clock cause. The times of the later ones are in ascending order
    * @param endMillis the end of the last restore point's cut, or 0 from release 0.4

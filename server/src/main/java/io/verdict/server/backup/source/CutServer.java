@@ -130,7 +130,8 @@ public final class CutServer {
                                                   cut.isFinal(),
                                                   cut.wallClockMillis(),
                                                   cut.controllerIds(),
-                                                  cut.groups(), cut.endMillis())
+                                                  cut.groups(),
+                                                  cut.endMillis())
                                               : createRefusal(request, failure))));
                   loop.schedule(
                       new BackupTiming(cluster.getTiming())
