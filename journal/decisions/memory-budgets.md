@@ -128,7 +128,8 @@ The joining members of classic groups had a limit per coordinator that was outsi
 - Among three nodes with both roles, topics with fewer than three replicas give the nodes different state. A node's own sequences then add to what the others admit, up to 5/8 of the heap, beside its key filters.
 - The buffers of native connections are direct memory, which has its own limit.
 - The key store's write buffer takes 11 MB per shard, and 22 MB on a stalled disk, whatever the heap. Pending opens (20,000 per shard) and descriptions (1,000) keep their counts.
-- A fetch session's partition list, a Kafka connection's batch pipelines, and a relay's return paths are bounded per connection, and not per node.
+- A relay's return paths are bounded per connection, and not per node.
+- A running checkpoint keeps the unapplied entries that it has captured. G1 rounds each large array up to whole regions, which no budget counts.
 - A Kafka request counts as its frame, although its decoded form can be several times larger.
 - A search for a deferred write holds the batch that it finds, which its `LocateWrite` is not charged for.
 - The replicas themselves and the metadata have only the count limits of `docs/limits.md`.

@@ -12,6 +12,7 @@ import io.verdict.server.kafka.produce.ProduceApis;
 import io.verdict.server.kafka.proxy.ProxyForwarder;
 import io.verdict.server.partition.Broker;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.LoopWatchdog;
 import io.verdict.server.runtime.NodeMemory;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +21,9 @@ public final class KafkaNode {
   private final NodeResources resources;
   private final FetchNode fetchNode;
 
-  public KafkaNode(int loopCount, NodeMemory memory) {
+  public KafkaNode(int loopCount, NodeMemory memory, LoopWatchdog watchdog) {
     resources = new NodeResources(loopCount, memory);
-    fetchNode = new FetchNode(loopCount);
+    fetchNode = new FetchNode(loopCount, watchdog);
   }
 
   /**

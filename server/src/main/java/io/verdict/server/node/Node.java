@@ -133,7 +133,7 @@ public final class Node {
     storedBackupPoint = PointTracker.readPoint(environment.disk());
     memory = new NodeMemory(components.memory());
     brokerNode = new BrokerNode(loops.size(), components.broker(), memory, environment.workers());
-    kafkaNode = new KafkaNode(loops.size(), memory);
+    kafkaNode = new KafkaNode(loops.size(), memory, loopWatchdog);
     groupNode = new GroupNode(loops.size(), environment.workers());
     nodeLoops = new AtomicReferenceArray<>(loops.size());
   }

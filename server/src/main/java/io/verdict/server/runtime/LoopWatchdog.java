@@ -30,11 +30,16 @@ public final class LoopWatchdog {
 
   /** Returns the longest time for which another loop has not run while {@code loopIndex} has. */
   public long getStallNanos(int loopIndex) {
-    long maxTickCount = 0;
+    long maxNanos = 0;
     for (int observed = 0; observed < loopCount; observed++) {
-      maxTickCount = Math.max(maxTickCount, missedTickCounts.get(loopIndex * loopCount + observed));
+      maxNanos = Math.max(maxNanos, getStallNanos(loopIndex, observed));
     }
-    return maxTickCount * TICK_NANOS;
+    return maxNanos;
+  }
+
+  /** Returns the time for which {@code observedIndex} has not run while {@code loopIndex} has. */
+  public long getStallNanos(int loopIndex, int observedIndex) {
+    return missedTickCounts.get(loopIndex * loopCount + observedIndex) * TICK_NANOS;
   }
 
   private void recordTick(int loopIndex) {

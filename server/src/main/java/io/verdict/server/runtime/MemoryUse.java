@@ -29,7 +29,7 @@ public enum MemoryUse {
   /** The records that were read for a fetch, and Kafka's unsent responses. */
   KAFKA_RESPONSES(8, Pool.SHARED),
   /** The partitions of fetch sessions, and the refused batches that connections remember. */
-  KAFKA_SESSIONS(8, Pool.RESERVED),
+  KAFKA_SESSIONS(4, Pool.RESERVED),
   /** The commits that lack a vote. */
   VOTE_TALLIES(8, Pool.SHARED),
   /** The commits that a shard has queued or started. */

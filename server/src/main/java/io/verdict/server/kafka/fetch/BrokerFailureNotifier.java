@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 /**
  * Makes consumers refresh their metadata when a broker fails or is demoted. If it is paused or cut
  * off, their fetch from it gets no error, and they would find the new leaders only after its
- * request timeout.
+ * request timeout. It also makes each session compare its partitions with every new appointment.
  */
 final class BrokerFailureNotifier implements ClusterView.Listener {
   /** Lets the appointments of the new leaders reach every broker first. */
@@ -25,6 +25,7 @@ final class BrokerFailureNotifier implements ClusterView.Listener {
   private final Set<FetchSession> sessions = new LinkedHashSet<>();
 
   private boolean isNotificationPending;
+  private boolean isLeaderCheckPending;
   private Set<Integer> liveBrokerIds = Set.of();
   private Set<Integer> servingBrokerIds = Set.of();
 
@@ -65,6 +66,15 @@ final class BrokerFailureNotifier implements ClusterView.Listener {
       isNotificationPending = true;
       context.loop().schedule(NOTIFICATION_DELAY_NANOS, this::notifySessions);
     }
+    if (changedGroupIds.length > 0 && !isLeaderCheckPending && !sessions.isEmpty()) {
+      isLeaderCheckPending = true;
+      context.loop().schedule(NOTIFICATION_DELAY_NANOS, this::checkLeaders);
+    }
+  }
+
+  private void checkLeaders() {
+    isLeaderCheckPending = false;
+    List.copyOf(sessions).forEach(FetchSession::endMovedWatches);
   }
 
   private void notifySessions() {

@@ -4,6 +4,8 @@ import io.verdict.protocol.message.ProxyMessage.ReadBatches;
 import io.verdict.server.kafka.common.FailoverQueue;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.proxy.ProxyForwarder;
+import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.LoopWatchdog;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -12,8 +14,10 @@ import org.jspecify.annotations.Nullable;
 /** The partition watchers of a node's event loops. It is thread-safe. */
 public final class FetchNode {
   private final AtomicReferenceArray<@Nullable PartitionWatcher> watchers;
+  private final LoopWatchdog watchdog;
 
-  public FetchNode(int loopCount) {
+  public FetchNode(int loopCount, LoopWatchdog watchdog) {
+    this.watchdog = watchdog;
     watchers = new AtomicReferenceArray<>(loopCount);
   }
 
@@ -28,6 +32,13 @@ public final class FetchNode {
     loop.registerHandler(ApiKeys.LIST_OFFSETS, 1, 6, new ListOffsetsHandler(loop, proxy));
     loop.registerHandler(
         ApiKeys.OFFSET_FOR_LEADER_EPOCH, 2, 4, new OffsetForLeaderEpochHandler(loop));
+  }
+
+  /** Returns whether {@code observer} finds the loop of {@code groupId} stalled. */
+  boolean isLoopStalled(KafkaLoop observer, int groupId) {
+    LoopContext context = observer.getContext();
+    return watchdog.getStallNanos(context.loopIndex(), observer.getLoopIndex(groupId))
+        > context.cluster().getTiming().getDurableResponseNanos();
   }
 
   PartitionWatcher getWatcher(KafkaLoop loop) {

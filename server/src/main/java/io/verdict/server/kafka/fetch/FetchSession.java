@@ -1,5 +1,6 @@
 package io.verdict.server.kafka.fetch;
 
+import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.security.Operation;
 import io.verdict.server.kafka.connection.BatchList;
@@ -46,7 +47,7 @@ final class FetchSession implements ConnectionAttachment {
   /** An error is reported at once, and then at this interval while it lasts. */
   private static final int ERROR_WAIT_MILLIS = 100;
 
-  /** No event reports free memory or a repaired segment, so suspended watches are retried. */
+  /** No event reports free memory, a repaired segment or a stall, so a waiting fetch polls. */
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** A session without a fetch for this long gives up its watches and buffered records. */
@@ -61,6 +62,9 @@ final class FetchSession implements ConnectionAttachment {
 
   /** One per loop, so that a lagging consumer's partitions on one loop cannot starve the others. */
   private final List<MemoryBudget> budgets = new ArrayList<>();
+
+  /** Holds {@link #partitions}. It is a fair share, so the largest sessions are refused first. */
+  private final MemoryBudget stateBudget;
 
   private final Map<PartitionKey, SessionPartition> partitions = new LinkedHashMap<>();
 
@@ -91,10 +95,12 @@ final class FetchSession implements ConnectionAttachment {
     final int minBytes;
     final int maxBytes;
     final boolean isFull;
+    final long startNanos;
     boolean isExpired;
     EventLoop.@Nullable Timer timer;
 
-    PendingFetch(KafkaRequest request, FetchRequestData data, boolean isFull) {
+    PendingFetch(KafkaRequest request, FetchRequestData data, boolean isFull, long startNanos) {
+      this.startNanos = startNanos;
       this.request = request;
       this.maxBytes = Math.max(1, Math.min(data.maxBytes(), MAX_RESPONSE_BYTES));
       this.minBytes = Math.min(data.minBytes(), maxBytes);
@@ -114,6 +120,7 @@ final class FetchSession implements ConnectionAttachment {
     this.failureNotifier = failureNotifier;
     this.proxyWatcher = proxyWatcher;
     this.connection = connection;
+    stateBudget = MemoryBudget.createFairShare(Long.MAX_VALUE, loop.node.sessionBudget);
     int loopCount = loop.getContext().loopCount();
     for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
       budgets.add(
@@ -153,7 +160,7 @@ final class FetchSession implements ConnectionAttachment {
   }
 
   void updatePartition(PartitionKey key, FetchPartition parameters) {
-    SessionPartition partition = partitions.computeIfAbsent(key, SessionPartition::new);
+    SessionPartition partition = partitions.computeIfAbsent(key, this::admitPartition);
     int maxBytes = Math.max(1, Math.min(parameters.partitionMaxBytes(), MAX_RESPONSE_BYTES));
     if (maxBytes != partition.maxBytes
         || parameters.currentLeaderEpoch() != partition.expectedLeaderEpoch) {
@@ -163,10 +170,20 @@ final class FetchSession implements ConnectionAttachment {
     partition.expectedLeaderEpoch = parameters.currentLeaderEpoch();
     partition.maxBytes = maxBytes;
     unverifiedPartitions.addPartition(partition);
-    if (partitions.size() > RequestReader.MAX_ELEMENT_COUNT) {
+  }
+
+  private SessionPartition admitPartition(PartitionKey key) {
+    if (partitions.size() >= RequestReader.MAX_ELEMENT_COUNT) {
       throw new InvalidRequestException(
           "The fetch session exceeds " + RequestReader.MAX_ELEMENT_COUNT + " partitions");
     }
+    SessionPartition partition = new SessionPartition(key);
+    if (!stateBudget.tryReserveBytes(partition.estimateHeapBytes())) {
+      throw new InvalidRequestException(
+          "The budget KAFKA_SESSIONS has no room for a fetch session of more than %d partitions"
+              .formatted(partitions.size()));
+    }
+    return partition;
   }
 
   void removePartition(PartitionKey key) {
@@ -174,11 +191,13 @@ final class FetchSession implements ConnectionAttachment {
     if (partition != null) {
       stopWatch(partition);
       unverifiedPartitions.removePartition(partition);
+      stateBudget.releaseBytes(partition.estimateHeapBytes());
     }
   }
 
   void startFetch(KafkaRequest request, FetchRequestData data, boolean isFull) {
-    PendingFetch started = new PendingFetch(request, data, isFull);
+    PendingFetch started =
+        new PendingFetch(request, data, isFull, loop.getEventLoop().getActiveNanos());
     fetch = started;
     int waitMillis = Math.min(data.maxWaitMs(), MAX_WAIT_MILLIS);
     if (pollAccessChange()) {
@@ -217,10 +236,8 @@ final class FetchSession implements ConnectionAttachment {
   void requestMetadataRefresh() {
     Set<PartitionKey> topics = new HashSet<>();
     for (SessionPartition partition : partitions.values()) {
-      if (partition.watch != null && hasMovedAway(partition.groupId)) {
-        stopWatch(partition);
-        recordError(partition, Errors.NOT_LEADER_OR_FOLLOWER);
-        readyPartitions.addPartition(partition);
+      if (partition.watch != null && hasMovedAway(partition)) {
+        failWatch(partition);
       } else if (topics.add(partition.key.getTopicKey())) {
         partition.needsMetadataRefresh = true;
         readyPartitions.addPartition(partition);
@@ -230,8 +247,19 @@ final class FetchSession implements ConnectionAttachment {
     completeFetchIfReady();
   }
 
+  /** A partition's own loop reports a move too, unless it is stalled. */
+  void endMovedWatches() {
+    for (SessionPartition partition : partitions.values()) {
+      if (partition.watch != null && hasMovedAway(partition)) {
+        failWatch(partition);
+      }
+    }
+    completeFetchIfReady();
+  }
+
   @Override
   public void close() {
+    stateBudget.close();
     failureNotifier.removeSession(this);
     idleTimer.cancel();
     partitions.values().forEach(this::stopWatch);
@@ -274,7 +302,8 @@ final class FetchSession implements ConnectionAttachment {
               : Errors.TOPIC_AUTHORIZATION_FAILED);
       return;
     }
-    if (hasMovedAway(groupId)) {
+    partition.isProxied = ProxySelector.isProxied(request);
+    if (hasMovedAway(partition) || isOnStalledLoop(partition)) {
       recordError(partition, Errors.NOT_LEADER_OR_FOLLOWER);
       return;
     }
@@ -295,7 +324,7 @@ final class FetchSession implements ConnectionAttachment {
     partition.isStarting = true;
     startingCount++;
     readyPartitions.addPartition(partition);
-    partition.isProxied = ProxySelector.isProxied(request);
+    scheduleRetry();
     callWatcher(partition, watch, Watcher::startWatch);
   }
 
@@ -309,11 +338,23 @@ final class FetchSession implements ConnectionAttachment {
     }
   }
 
-  /** On a demoted broker the partition's own loop may be stalled, and would never report this. */
-  private boolean hasMovedAway(int groupId) {
-    int ownId = loop.getContext().identity().nodeId();
-    return !loop.getMetadata().isInService(ownId)
-        && loop.getContext().cluster().getLeaderId(groupId) != ownId;
+  /** A client with a later leader epoch may know of this node's appointment before this loop. */
+  private boolean hasMovedAway(SessionPartition partition) {
+    PartitionMetadata metadata = loop.getMetadata().getPartition(partition.groupId);
+    return !partition.isProxied
+        && (metadata == null
+            || (metadata.leaderId() != loop.getContext().identity().nodeId()
+                && metadata.leaderEpoch() >= partition.expectedLeaderEpoch));
+  }
+
+  private boolean isOnStalledLoop(SessionPartition partition) {
+    return !partition.isProxied && node.isLoopStalled(loop, partition.groupId);
+  }
+
+  private void failWatch(SessionPartition partition) {
+    stopWatch(partition);
+    recordError(partition, Errors.NOT_LEADER_OR_FOLLOWER);
+    readyPartitions.addPartition(partition);
   }
 
   private void recordError(SessionPartition partition, Errors error) {
@@ -363,8 +404,31 @@ final class FetchSession implements ConnectionAttachment {
                 if (fetch != null) {
                   resumeWatches();
                 }
+                if (fetch != null && startingCount > 0) {
+                  endBlockedStarts(fetch);
+                }
               });
     }
+  }
+
+  /** A response waits for each first update, which a stalled loop or disk must not withhold. */
+  private void endBlockedStarts(PendingFetch pending) {
+    boolean isReadOverdue = loop.getEventLoop().getActiveNanos() - pending.startNanos > IDLE_NANOS;
+    for (SessionPartition partition : partitions.values()) {
+      if (!partition.isStarting) {
+        continue;
+      }
+      if (isOnStalledLoop(partition)) {
+        failWatch(partition);
+      } else if (isReadOverdue && Objects.requireNonNull(partition.watch).awaitsFirstRead) {
+        // The session is no longer idle, so the new watch reports its state at once.
+        stopWatch(partition);
+        verifyWatch(partition, pending.request);
+        readyPartitions.addPartition(partition);
+      }
+    }
+    scheduleRetry();
+    completeFetchIfReady();
   }
 
   private void receiveUpdate(SessionPartition partition, PartitionWatch source, Update update) {

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition of a fetch session. It is confined to the session's event loop. */
 final class SessionPartition {
+  /** The heap of an instance with its key, its watch and its entries in the session's tables. */
+  private static final int HEAP_BYTES = 448;
+
   final PartitionKey key;
 
   /** The batches that have not been sent. */
@@ -53,6 +56,10 @@ final class SessionPartition {
 
   SessionPartition(PartitionKey key) {
     this.key = key;
+  }
+
+  long estimateHeapBytes() {
+    return HEAP_BYTES + (long) Character.BYTES * key.topicName().length();
   }
 
   void recordState(Update update) {

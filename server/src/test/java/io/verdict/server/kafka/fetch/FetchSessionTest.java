@@ -7,6 +7,8 @@ import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.security.Acl;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
+import io.verdict.server.kafka.connection.KafkaLoop;
+import io.verdict.server.runtime.MemoryBudget;
 import io.verdict.server.runtime.MemoryConfig;
 import io.verdict.server.security.AccessPolicy;
 import io.verdict.testkit.simulator.DiskOperation;
@@ -23,6 +25,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every partition of every session makes progress. */
 class FetchSessionTest {
@@ -139,6 +142,72 @@ class FetchSessionTest {
       fixture.simulator.runFor(Duration.ofMillis(200));
     }
     assertThat(consumers).allMatch(consumer -> consumer.positions.get(0) == 1);
+  }
+
+  @Test
+  void refusesALargeSessionWhileTheMemoryForSessionsIsLow() {
+    fixture.commitRecords(0, 1, 10);
+    MemoryBudget budget = fixture.kafkaNode.getResources().sessionBudget;
+    budget.setLimitBytes(3_000);
+    SimulatedConsumer large = new SimulatedConsumer(fixture, 0, 1, 2, 3, 4, 5);
+    SimulatedConsumer small = new SimulatedConsumer(fixture, 0, 1);
+
+    var unused = large.startFetch();
+    small.fetchRecords();
+
+    assertThat(large.isClosed).isTrue();
+    assertThat(small.positions).containsEntry(0, 1L);
+    long usedBytes = budget.getUsedBytes();
+    small.positions.remove(1);
+    small.fetchRecords();
+    assertThat(budget.getUsedBytes()).isPositive().isEqualTo(usedBytes / 2);
+    small.closeConnection();
+    fixture.simulator.runFor(Duration.ofMillis(100));
+    assertThat(budget.getUsedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2_000})
+  void startsThePartitionsOfARunningLoopBesideAStalledOne(int priorStallMillis) {
+    FetchFixture twoLoops = new FetchFixture(AccessPolicy.UNRESTRICTED, 2);
+    KafkaLoop loop = twoLoops.kafkaNode.getResources().getLoop(0);
+    int[] groupIds = loop.getMetadata().getTopic(FetchFixture.TOPIC).groupIds();
+    SimulatedConsumer consumer = new SimulatedConsumer(twoLoops, 0, 1, 2, 3, 4, 5);
+    for (int index = 0; index < groupIds.length; index++) {
+      twoLoops.commitRecords(index, 1, 10);
+      if (loop.getLoopIndex(groupIds[index]) == 1) {
+        consumer.unavailableIndexes.add(index);
+      }
+    }
+    twoLoops.process.stallLoop(1, Duration.ofMinutes(1));
+    twoLoops.simulator.runFor(Duration.ofMillis(priorStallMillis));
+
+    consumer.fetchRecords();
+
+    assertThat(consumer.unavailableIndexes).hasSizeBetween(1, groupIds.length - 1);
+    assertThat(consumer.positions)
+        .allSatisfy(
+            (index, offset) ->
+                assertThat(offset).isEqualTo(consumer.unavailableIndexes.contains(index) ? 0 : 1));
+    twoLoops.simulator.runFor(Duration.ofSeconds(70));
+    consumer.unavailableIndexes.clear();
+    consumer.fetchRecords();
+    assertThat(consumer.positions.values()).containsOnly(1L);
+  }
+
+  @Test
+  void givesASlowConsumerCachedRecordsWhileDiskReadsStall() {
+    fixture.commitRecords(0, 20, LARGE_VALUE_BYTES);
+    fixture.evictRecords();
+    SimulatedConsumer consumer = new SimulatedConsumer(fixture, 0, 1);
+    consumer.fetchRecords();
+    fixture.simulator.runFor(PROCESSING_TIME);
+    fixture.commitRecords(1, 1, 10);
+    fixture.disk.stallOperation(DiskOperation.FILE_READ, Duration.ofMinutes(1));
+
+    consumer.fetchRecords();
+
+    assertThat(consumer.positions).containsEntry(1, 1L);
   }
 
   @Test
