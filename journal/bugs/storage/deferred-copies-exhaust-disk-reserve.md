@@ -19,4 +19,4 @@ The tester's script still fails, because it deletes too little: with all copies 
 and only the commit refused after the fix, as the manual says. A variant checks that all 32 partitions reach their end offsets after the original deletion,
 and that a commit succeeds after a second deletion of 300 MiB. It fails both checks on 0.2, and passes both after the fix.
 
-Test: `DeferralTest.copiesTakeABoundedPartOfTheDiskReserveAndResumeWhenSpaceReturns`.
+Test: `DeferralTest.copiesTakeHalfOfTheDiskReserveAndResumeWhenSpaceReturns`.

@@ -79,6 +79,7 @@ sealed interface Inode {
       for (Change change : unsyncedChanges) {
         if (change instanceof Write write) {
           durableContents.write(write.position, write.bytes, 0, write.bytes.length);
+          durableContents.shareEqualPages(contents, write.position, write.bytes.length);
         } else if (change instanceof Truncate truncate) {
           durableContents.setSize(truncate.size);
         }

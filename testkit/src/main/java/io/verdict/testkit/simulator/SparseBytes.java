@@ -9,8 +9,19 @@ final class SparseBytes {
   private static final int PAGE_BYTES = 4096;
   private static final byte[] ZERO_PAGE = new byte[PAGE_BYTES];
 
-  private final TreeMap<Long, byte[]> pages = new TreeMap<>();
+  private final TreeMap<Long, Page> pages = new TreeMap<>();
   private long size;
+
+  private static final class Page {
+    final byte[] bytes;
+
+    /** Whether another instance may have this page, so that a write must replace it by a copy. */
+    boolean isShared;
+
+    Page(byte[] bytes) {
+      this.bytes = bytes;
+    }
+  }
 
   long getSize() {
     return size;
@@ -24,8 +35,7 @@ final class SparseBytes {
       int start = sourceOffset + writtenBytes;
       if (pages.containsKey(pageIndex)
           || !Arrays.equals(source, start, start + byteCount, ZERO_PAGE, 0, byteCount)) {
-        byte[] page = pages.computeIfAbsent(pageIndex, unused -> new byte[PAGE_BYTES]);
-        System.arraycopy(source, start, page, pageOffset, byteCount);
+        System.arraycopy(source, start, getWritablePage(pageIndex), pageOffset, byteCount);
       }
       writtenBytes += byteCount;
       size = Math.max(size, position + writtenBytes);
@@ -37,10 +47,8 @@ final class SparseBytes {
     for (int readBytes = 0; readBytes < length; ) {
       int pageOffset = (int) ((position + readBytes) % PAGE_BYTES);
       int byteCount = Math.min(PAGE_BYTES - pageOffset, length - readBytes);
-      target.put(
-          pages.getOrDefault((position + readBytes) / PAGE_BYTES, ZERO_PAGE),
-          pageOffset,
-          byteCount);
+      Page page = pages.get((position + readBytes) / PAGE_BYTES);
+      target.put(page == null ? ZERO_PAGE : page.bytes, pageOffset, byteCount);
       readBytes += byteCount;
     }
     return length;
@@ -49,8 +57,8 @@ final class SparseBytes {
   /** Truncates the contents, or extends them with zeros. */
   void setSize(long newSize) {
     pages.tailMap(newSize / PAGE_BYTES, false).clear();
-    byte[] lastPage = pages.get(newSize / PAGE_BYTES);
-    if (lastPage != null) {
+    if (pages.containsKey(newSize / PAGE_BYTES)) {
+      byte[] lastPage = getWritablePage(newSize / PAGE_BYTES);
       Arrays.fill(lastPage, (int) (newSize % PAGE_BYTES), PAGE_BYTES, (byte) 0);
     }
     size = newSize;
@@ -65,8 +73,33 @@ final class SparseBytes {
 
   SparseBytes createCopy() {
     SparseBytes copy = new SparseBytes();
-    pages.forEach((pageIndex, page) -> copy.pages.put(pageIndex, page.clone()));
+    pages.values().forEach(page -> page.isShared = true);
+    copy.pages.putAll(pages);
     copy.size = size;
     return copy;
+  }
+
+  /** Replaces the pages that end within the range by those of {@code source}, if they are equal. */
+  void shareEqualPages(SparseBytes source, long position, int length) {
+    pages
+        .subMap(position / PAGE_BYTES, (position + length) / PAGE_BYTES)
+        .replaceAll(
+            (pageIndex, page) -> {
+              Page sourcePage = source.pages.get(pageIndex);
+              if (sourcePage == null || !Arrays.equals(sourcePage.bytes, page.bytes)) {
+                return page;
+              }
+              sourcePage.isShared = true;
+              return sourcePage;
+            });
+  }
+
+  private byte[] getWritablePage(long pageIndex) {
+    Page page = pages.get(pageIndex);
+    if (page == null || page.isShared) {
+      page = new Page((page == null ? ZERO_PAGE : page.bytes).clone());
+      pages.put(pageIndex, page);
+    }
+    return page.bytes;
   }
 }

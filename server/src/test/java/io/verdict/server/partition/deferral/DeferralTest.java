@@ -4,6 +4,7 @@ import static io.verdict.server.partition.BrokerFixture.GROUP_ID;
 import static io.verdict.server.partition.BrokerFixture.createBatch;
 import static io.verdict.server.partition.ScriptedControllers.VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.BrokerMessage.LocateWrite;
@@ -37,9 +38,8 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Readers pass a slow transaction, and every rule of order and position still holds. */
 class DeferralTest {
@@ -388,14 +388,24 @@ class DeferralTest {
     assertThat(fixture.getLeader().getLastStableOffset()).isEqualTo(share + 3);
   }
 
+  @Test
+  void copiesTakeAQuarterOfTheUsableSpaceAndResumeWhenSpaceReturns() {
+    checkBoundedCopies(
+        /* usableMib= */ 40, /* minCopyCount= */ 5, /* maxCopyCount= */ 7, /* minRemainingMib= */ 29);
+  }
+
   /**
-   * The limits are a quarter of 40 MiB, and half of the reserve of 371 MiB. The latter leaves room
-   * for 36 copies, and each of the four producers may have one more in progress, in both the WAL
-   * and a segment.
+   * Half of the reserve of 371 MiB leaves room for 36 copies, and each of the four producers may
+   * have one more in progress, in both the WAL and a segment.
    */
-  @ParameterizedTest
-  @CsvSource({"40, 5, 7, 29", "220, 30, 40, 177"})
-  void copiesTakeABoundedPartOfTheDiskReserveAndResumeWhenSpaceReturns(
+  @Test
+  void copiesTakeHalfOfTheDiskReserveAndResumeWhenSpaceReturns() {
+    checkBoundedCopies(
+        /* usableMib= */ 220, /* minCopyCount= */ 30, /* maxCopyCount= */ 40, /* minRemainingMib= */ 177);
+  }
+
+  /** No parameterized test, because JUnit would retain its first instance with all its disks. */
+  private void checkBoundedCopies(
       long usableMib, long minCopyCount, long maxCopyCount, long minRemainingMib) {
     commitDeferredTransactionsOnFullDisks(usableMib << 20);
     assertThat(fixture.getLeader().getLogEndOffset() - 61).isBetween(minCopyCount, maxCopyCount);
@@ -431,7 +441,7 @@ class DeferralTest {
   @Test
   @ExpectedToFail(
       value = "deferred-copies-exhaust-catch-up-reserve: only the leader's space limits copies",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void copiesLeaveAFollowerWithFarLessSpaceAbleToServeAFailover() {
     checkFailoverAfterCopies(/* followerUsableBytes= */ 10 << 20);
   }
@@ -439,12 +449,14 @@ class DeferralTest {
   @Test
   @ExpectedToFail(
       value = "deferred-copies-exhaust-disk-reserve: committed records wait for disk space",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void committedRecordsAreDeliveredWithoutSpaceForTheirCopies() {
     commitDeferredTransactionsOnFullDisks(40 << 20);
     fixture.runForMillis(75_000);
 
-    assertThat(fixture.getLeader().getLastStableOffset()).isEqualTo(121);
+    long stableOffset = fixture.getLeader().getLastStableOffset();
+    assertThat(stableOffset).isBetween(61L, 121L);
+    assertAll(() -> assertThat(stableOffset).isEqualTo(121));
   }
 
   /** Nodes 0 and 1 have 40 MiB free. Without node 0, the quorum needs node 2. */
@@ -455,7 +467,8 @@ class DeferralTest {
     fixture.appointLeader(1);
     fixture.runForMillis(10_000);
 
-    assertThat(Objects.requireNonNull(fixture.nodes.get(1).findPartition()).isLeader()).isTrue();
+    Partition successor = Objects.requireNonNull(fixture.nodes.get(1).findPartition());
+    assertAll(() -> assertThat(successor.isLeader()).isTrue());
   }
 
   private void commitDeferredTransactionsOnFullDisks(long usableBytes) {
