@@ -16,19 +16,28 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the slow transactions that block a partition's readers, and tells which can be deferred.
  */
 final class BlockerSelector {
-  /** Bounds the work of one poll. A partition with more open transactions is overloaded. */
+  /** Bounds the search for deferrals. A partition with more open transactions is overloaded. */
   static final int MAX_SCANNED_TRANSACTIONS = 4_096;
 
   private final BrokerContext context;
   private final PartitionLeader leader;
   private final PartitionState state;
   private final CommittedBatches committedBatches;
+
+  /** Why a blocker cannot be deferred. */
+  enum Obstacle {
+    /** Its producer has ended a later transaction, or a former leader may serve its offsets. */
+    ORDER,
+    /** Its producer's transactions are too large together, or there are too many deferrals. */
+    LIMIT
+  }
 
   BlockerSelector(
       BrokerContext context,
@@ -49,12 +58,16 @@ final class BlockerSelector {
   List<List<PartitionTransaction>> selectMovableBlockers(Set<Long> deferredProducerIds) {
     List<List<PartitionTransaction>> selected = new ArrayList<>(0);
     int freeCount = context.deferrals().getFreeBlockerCount();
-    for (List<PartitionTransaction> transactions : groupBlockers(deferredProducerIds)) {
+    for (List<PartitionTransaction> transactions :
+        groupBlockers(
+            Iterables.limit(state.getOpenTransactions(), MAX_SCANNED_TRANSACTIONS),
+            transaction -> deferredProducerIds.contains(transaction.id.producerId()))) {
       PartitionTransaction first = transactions.get(0);
       long producerId = first.id.producerId();
       freeCount -= transactions.size();
       if (freeCount < 0
           || !areEligible(transactions)
+          || exceedsSize(transactions)
           || !transactions.stream().allMatch(this::mayDefer)
           || !holdAllLaterWrites(transactions, state.sequences.getState(producerId))
           || !context.deferrals().canAcquireDeferrals(transactions.size())) {
@@ -68,44 +81,67 @@ final class BlockerSelector {
     return selected;
   }
 
-  /** Returns the blockers of other producers' records that the rules of order keep in place. */
-  List<PartitionTransaction> selectImmovableBlockers(Set<Long> deferredProducerIds) {
-    if (state.getOpenTransactions().size() > MAX_SCANNED_TRANSACTIONS) {
-      return List.of(); // A producer's unscanned transactions would look as if they had ended.
+  /** Returns the blockers of other producers' records that only an abort lets readers pass. */
+  Map<PartitionTransaction, Obstacle> selectImmovableBlockers(
+      Predicate<PartitionTransaction> isInDeferral) {
+    Collection<PartitionTransaction> openTransactions = state.getOpenTransactions();
+    boolean exceedsScanLimit = openTransactions.size() > MAX_SCANNED_TRANSACTIONS;
+    if (exceedsScanLimit && openTransactions.iterator().next().hasVoted) {
+      return Map.of(); // A backlog of commits ends by itself, and is not worth a complete scan.
     }
-    List<PartitionTransaction> selected = new ArrayList<>(0);
-    for (List<PartitionTransaction> transactions : groupBlockers(deferredProducerIds)) {
+    Map<PartitionTransaction, Obstacle> selected = new LinkedHashMap<>();
+    int freeCount = exceedsScanLimit ? 0 : context.deferrals().getAvailableDeferralCount();
+    boolean followsExemptBlocker = false;
+    for (List<PartitionTransaction> transactions : groupBlockers(openTransactions, isInDeferral)) {
       PartitionTransaction first = transactions.get(0);
       long producerId = first.id.producerId();
       boolean precedesEndedWrite =
           !holdAllLaterWrites(transactions, state.sequences.getState(producerId));
       // A leader change alone must not abort a transaction that its application holds open.
       boolean isInheritedAttempt = !mayDefer(first) && first.isCommitAttempt();
-      if (areEligible(transactions) && (precedesEndedWrite || isInheritedAttempt)) {
+      Obstacle obstacle = null;
+      if (!areEligible(transactions)) {
+        followsExemptBlocker = true;
+      } else if (precedesEndedWrite || isInheritedAttempt) {
+        obstacle = exceedsScanLimit || exceedsSize(transactions) ? Obstacle.LIMIT : Obstacle.ORDER;
+      } else if (!transactions.stream().allMatch(this::mayDefer)) {
+        followsExemptBlocker = true;
+      } else if (!followsExemptBlocker) {
+        if (exceedsSize(transactions) || transactions.size() > freeCount) {
+          obstacle = Obstacle.LIMIT;
+        } else {
+          freeCount -= transactions.size();
+        }
+      }
+      if (obstacle != null) {
         long blockedOffset = committedBatches.getLastOffsetOfOthers(producerId);
         long maxPlacementNanos = getMaxPlacementNanos();
-        transactions.stream()
-            .takeWhile(transaction -> isBlocker(transaction, blockedOffset, maxPlacementNanos))
-            .forEach(selected::add);
+        for (PartitionTransaction transaction : transactions) {
+          // Retries would amplify the overload that has exhausted a limit.
+          if (isBlocker(transaction, blockedOffset, maxPlacementNanos)
+              && (obstacle == Obstacle.ORDER || !transaction.isCommitAttempt())) {
+            selected.put(transaction, obstacle);
+          }
+        }
       }
     }
     return selected;
   }
 
   /** Returns the open transactions of each producer that has a slow blocker, by first offset. */
-  private Collection<List<PartitionTransaction>> groupBlockers(Set<Long> excludedProducerIds) {
+  private Collection<List<PartitionTransaction>> groupBlockers(
+      Iterable<PartitionTransaction> openTransactions, Predicate<PartitionTransaction> isExcluded) {
     long maxPlacementNanos = getMaxPlacementNanos();
     Map<Long, List<PartitionTransaction>> transactionsByProducer = new LinkedHashMap<>();
-    for (PartitionTransaction transaction :
-        Iterables.limit(state.getOpenTransactions(), MAX_SCANNED_TRANSACTIONS)) {
+    for (PartitionTransaction transaction : openTransactions) {
       long producerId = transaction.id.producerId();
       boolean isBlocker =
           isBlocker(transaction, committedBatches.getLastOffset(), maxPlacementNanos);
       if (!isBlocker && transactionsByProducer.isEmpty()) {
         break;
       }
-      if (transactionsByProducer.containsKey(producerId)
-          || (isBlocker && !excludedProducerIds.contains(producerId))) {
+      if ((isBlocker || transactionsByProducer.containsKey(producerId))
+          && !isExcluded.test(transaction)) {
         transactionsByProducer
             .computeIfAbsent(producerId, unused -> new ArrayList<>())
             .add(transaction);
@@ -126,18 +162,22 @@ final class BlockerSelector {
 
   /** Returns false for the transactions that block readers until they end. */
   private boolean areEligible(List<PartitionTransaction> transactions) {
-    long sizeBytes = 0;
     for (PartitionTransaction transaction : transactions) {
       TransactionId id = transaction.id;
       if (!transaction.isNative
+          || transaction.sizeBytes > Deferral.MAX_BYTES
           || transaction.placementEpoch < 0
           || !context.producers().canLocateWrites(new ProducerEpoch(id.producerId(), id.epoch()))
           || !context.cluster().hasQuorum(GroupIds.getShardGroupId(id.shard()))) {
         return false;
       }
-      sizeBytes += transaction.sizeBytes;
     }
-    return sizeBytes <= Deferral.MAX_BYTES;
+    return true;
+  }
+
+  private static boolean exceedsSize(List<PartitionTransaction> transactions) {
+    return transactions.stream().mapToLong(transaction -> transaction.sizeBytes).sum()
+        > Deferral.MAX_BYTES;
   }
 
   /**

@@ -1,24 +1,34 @@
 package io.verdict.server.partition.deferral;
 
+import com.google.common.collect.Iterables;
 import io.verdict.server.partition.log.PartitionTransaction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The transactions of one producer that give up their offsets in a partition. They leave and return
- * together, which keeps the order of that producer's batches.
+ * The transactions of one producer that give up their offsets in a partition. They leave together,
+ * and return in the order of that producer's batches.
  */
 final class Deferral {
-  /**
-   * Bounds the time for which the copying holds other writes. Larger transactions block readers.
-   */
+  /** Bounds the time for which the copying holds other writes. */
   static final long MAX_BYTES = 16 << 20;
 
   final long producerId;
+
+  /** Those that stay deferred, in the order of their first batches. */
   final List<Blocker> blockers = new ArrayList<>();
+
+  /** Those that {@link #mover} copies. All their batches precede those of {@link #blockers}. */
+  final List<Blocker> movingBlockers = new ArrayList<>(0);
+
+  /** Those that an earlier move left open, before a committed one. They cannot leave again. */
+  final Set<PartitionTransaction> movedTransactions = new HashSet<>();
+
   final long startNanos;
 
   /** A read with at least this id was sent after every write in the log had arrived. */
@@ -50,7 +60,7 @@ final class Deferral {
     PROPOSED,
     DEFERRED,
     MOVING,
-    /** Every copy is appended, so later writes follow them. Some are not yet applied. */
+    /** Every copy of the move is appended, so later writes follow them. Some are not applied. */
     MOVED
   }
 
@@ -63,16 +73,51 @@ final class Deferral {
   /** Returns the latest read id up to which requests may pass these transactions. */
   long getConfirmedReadId() {
     long readId = Long.MAX_VALUE;
-    if (phase != Phase.MOVED) {
-      for (Blocker blocker : blockers) {
-        readId = Math.min(readId, blocker.confirmedReadId);
-      }
+    for (Blocker blocker : phase == Phase.MOVED ? blockers : getAllBlockers()) {
+      readId = Math.min(readId, blocker.confirmedReadId);
     }
     return readId;
   }
 
+  boolean isMoving() {
+    return phase == Phase.MOVING || phase == Phase.MOVED;
+  }
+
+  /** Returns whether all copies are appended, so that the producer's later writes follow them. */
+  boolean isCompletelyMoved() {
+    return phase == Phase.MOVED && blockers.isEmpty();
+  }
+
+  /**
+   * Selects the transactions to copy: all if the deferral is revoked, or else the shortest prefix
+   * that has the committed ones and precedes every remaining batch. Requires that none of the
+   * producer's writes is pending.
+   */
+  void selectMovingBlockers() {
+    int requiredCount = 0;
+    for (int index = 0; index < blockers.size(); index++) {
+      if (isRevoked || blockers.get(index).transaction.isCommitKnown) {
+        requiredCount = index + 1;
+      }
+    }
+    int count = 0;
+    long lastOffset = -1;
+    while (count < blockers.size()
+        && (count < requiredCount
+            || blockers.get(count).transaction.getFirstOffset() < lastOffset)) {
+      lastOffset = Math.max(lastOffset, blockers.get(count++).transaction.getLastOffset());
+    }
+    List<Blocker> prefix = blockers.subList(0, count);
+    movingBlockers.addAll(prefix);
+    prefix.clear();
+  }
+
+  private Iterable<Blocker> getAllBlockers() {
+    return movingBlockers.isEmpty() ? blockers : Iterables.concat(movingBlockers, blockers);
+  }
+
   boolean hasTransaction(Predicate<PartitionTransaction> condition) {
-    for (Blocker blocker : blockers) {
+    for (Blocker blocker : getAllBlockers()) {
       if (condition.test(blocker.transaction)) {
         return true;
       }

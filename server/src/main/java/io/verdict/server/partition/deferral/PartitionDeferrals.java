@@ -78,8 +78,14 @@ public final class PartitionDeferrals {
       if (transaction.isDeferred()) {
         Deferral deferral = addBlocker(transaction);
         deferral.phase = Phase.DEFERRED;
-        deferral.isRevoked |= transaction.hasOffsets();
         scheduleAdvance();
+      }
+    }
+    // A move may have been interrupted. Its transactions can only be deferred again together.
+    for (PartitionTransaction transaction : state.getOpenTransactions()) {
+      Deferral deferral = deferralsByProducer.get(transaction.id.producerId());
+      if (deferral != null) {
+        deferral.isRevoked = true;
       }
     }
   }
@@ -191,7 +197,7 @@ public final class PartitionDeferrals {
     }
     long nowNanos = context.loop().getMonotonicNanos();
     if (!isBlocked() || !hasSlowFirstTransaction(nowNanos)) {
-      blockingTimeouts.checkBlockers(List.of());
+      blockingTimeouts.checkBlockers(Map.of());
     } else if (nowNanos >= nextScanNanos) {
       nextScanNanos =
           nowNanos
@@ -212,7 +218,13 @@ public final class PartitionDeferrals {
 
   private void scanBlockers(long nowNanos) {
     proposeDeferrals(nowNanos);
-    blockingTimeouts.checkBlockers(selector.selectImmovableBlockers(deferralsByProducer.keySet()));
+    blockingTimeouts.checkBlockers(selector.selectImmovableBlockers(this::isInDeferral));
+  }
+
+  /** Returns whether a deferral is about to change the offsets of an open transaction. */
+  private boolean isInDeferral(PartitionTransaction transaction) {
+    Deferral deferral = deferralsByProducer.get(transaction.id.producerId());
+    return deferral != null && !deferral.movedTransactions.contains(transaction);
   }
 
   private void proposeDeferrals(long nowNanos) {
@@ -360,10 +372,11 @@ public final class PartitionDeferrals {
     if (!deferral.laterWrites.isEmpty() && nowNanos > holdEndNanos) {
       deferral.isRevoked = true;
     }
+    deferral.isRevoked |=
+        deferral.hasTransaction(transaction -> transaction.sizeBytes > Deferral.MAX_BYTES);
     if (deferral.hasTransaction(transaction -> transaction.isCommitKnown)) {
       deferral.phase = Phase.MOVING;
-    } else if (deferral.isRevoked
-        || deferral.hasTransaction(transaction -> transaction.sizeBytes > Deferral.MAX_BYTES)) {
+    } else if (deferral.isRevoked) {
       scheduler.recordEvent(DeferralEvent.REVOKED);
       deferral.phase = Phase.MOVING;
     }
@@ -411,9 +424,10 @@ public final class PartitionDeferrals {
 
   private void advanceMove(Deferral deferral) {
     if (deferral.mover == null && !leader.hasPendingWrites(deferral.producerId)) {
+      deferral.selectMovingBlockers();
       deferral.mover =
           new BatchMover(
-              partition.getReader(), leader, deferral.blockers, () -> completeMove(deferral));
+              partition.getReader(), leader, deferral.movingBlockers, () -> completeMove(deferral));
     }
     if (deferral.mover != null) {
       deferral.mover.moveBatches();
@@ -423,25 +437,41 @@ public final class PartitionDeferrals {
   /** Readers get the copies only once they are on a majority, like any write. */
   private void completeMove(Deferral deferral) {
     deferral.phase = Phase.MOVED;
-    requeueLaterWrites(deferral);
+    if (deferral.isCompletelyMoved()) {
+      requeueLaterWrites(deferral);
+    }
     scheduleAdvance();
     leader.runAfterPendingWrites(
         error -> {
           if (error == ErrorCode.NONE) {
-            endDeferral(deferral);
-            for (Blocker blocker : deferral.blockers) {
-              if (blocker.transaction.isCommitKnown) {
-                blocker.recordOutcome(/* committed= */ true);
-              }
-            }
-            schedulePollIfNeeded();
+            releaseMovedBlockers(deferral);
           }
         });
   }
 
+  private void releaseMovedBlockers(Deferral deferral) {
+    List<Blocker> movedBlockers = List.copyOf(deferral.movingBlockers);
+    deferral.movingBlockers.clear();
+    scheduler.addBlockerCount(-movedBlockers.size());
+    deferral.mover = null;
+    deferral.phase = Phase.DEFERRED;
+    if (deferral.blockers.isEmpty()) {
+      endDeferral(deferral);
+    }
+    for (Blocker blocker : movedBlockers) {
+      if (blocker.transaction.isCommitKnown) {
+        blocker.recordOutcome(/* committed= */ true);
+      } else {
+        deferral.movedTransactions.add(blocker.transaction);
+      }
+    }
+    scheduleAdvance();
+    schedulePollIfNeeded();
+  }
+
   private void endDeferral(Deferral deferral) {
     if (deferralsByProducer.remove(deferral.producerId, deferral)) {
-      scheduler.addBlockerCount(-deferral.blockers.size());
+      scheduler.addBlockerCount(-deferral.blockers.size() - deferral.movingBlockers.size());
     }
     requeueLaterWrites(deferral);
   }
@@ -485,10 +515,10 @@ public final class PartitionDeferrals {
   private void releaseRequest(HeldRequest request) {
     WriteRequest write = request.write();
     Deferral deferral = write == null ? null : deferralsByProducer.get(write.getProducerId());
-    if (write != null && deferral != null && deferral.phase != Phase.MOVED) {
+    if (write != null && deferral != null && !deferral.isCompletelyMoved()) {
       boolean isDeferred =
           deferral.hasTransaction(transaction -> transaction.id.equals(write.transactionId()));
-      if (!isDeferred || !deferral.laterWrites.isEmpty() || deferral.phase == Phase.MOVING) {
+      if (!isDeferred || !deferral.laterWrites.isEmpty() || deferral.isMoving()) {
         addLaterWrite(deferral, request);
         // Writes are appended in sequence, so the two transactions would wait for each other.
         deferral.isRevoked |= isDeferred;
@@ -507,9 +537,6 @@ public final class PartitionDeferrals {
         Math.max(
             heldRequests.isEmpty() ? -1 : lastHeldReadId,
             deferral.phase == Phase.PROPOSED ? deferral.firstReadId : -1);
-    if (deferral.phase == Phase.MOVING || deferral.phase == Phase.MOVED) {
-      return;
-    }
     for (Blocker blocker : deferral.blockers) {
       if (blocker.confirmedReadId >= neededReadId || blocker.requestedReadId == Blocker.QUEUED) {
         continue;

@@ -274,7 +274,6 @@ public final class PartitionState {
 
   private void placeTransaction(PartitionTransaction transaction, long term, long nowNanos) {
     transaction.placementEpoch = term;
-    transaction.isDeferrableBySuccessors = false;
     transaction.placementNanos = nowNanos;
     unmarkedTransactions.appendOpen(transaction);
   }

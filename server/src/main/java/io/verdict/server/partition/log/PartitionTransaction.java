@@ -37,7 +37,10 @@ public final class PartitionTransaction {
   /** The leader epoch in which the first batch got its offsets, or -1 if that is unknown. */
   public long placementEpoch = -1;
 
-  /** Whether the leader of {@link #placementEpoch} has allowed its successors to defer it. */
+  /**
+   * Whether a leader that gave it offsets has allowed its successors to defer it. That outlasts a
+   * move, as {@link #needsLeadershipCheck} does.
+   */
   public boolean isDeferrableBySuccessors;
 
   /** Whether a leader must rule out such a successor, after the commit, before it serves it. */

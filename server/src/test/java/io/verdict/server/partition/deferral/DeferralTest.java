@@ -391,7 +391,10 @@ class DeferralTest {
   @Test
   void copiesTakeAQuarterOfTheUsableSpaceAndResumeWhenSpaceReturns() {
     checkBoundedCopies(
-        /* usableMib= */ 40, /* minCopyCount= */ 5, /* maxCopyCount= */ 7, /* minRemainingMib= */ 29);
+        /* usableMib= */ 40,
+        /* minCopyCount= */ 5,
+        /* maxCopyCount= */ 7,
+        /* minRemainingMib= */ 29);
   }
 
   /**
@@ -401,7 +404,10 @@ class DeferralTest {
   @Test
   void copiesTakeHalfOfTheDiskReserveAndResumeWhenSpaceReturns() {
     checkBoundedCopies(
-        /* usableMib= */ 220, /* minCopyCount= */ 30, /* maxCopyCount= */ 40, /* minRemainingMib= */ 177);
+        /* usableMib= */ 220,
+        /* minCopyCount= */ 30,
+        /* maxCopyCount= */ 40,
+        /* minRemainingMib= */ 177);
   }
 
   /** No parameterized test, because JUnit would retain its first instance with all its disks. */
