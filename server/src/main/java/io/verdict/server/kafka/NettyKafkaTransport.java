@@ -5,10 +5,8 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.verdict.protocol.netty.KafkaChannelHandler;
 import io.verdict.protocol.netty.NettyLoop;
-import io.verdict.protocol.netty.RetainedBuffers;
 import io.verdict.protocol.security.Authenticator;
 import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaTransport;
@@ -28,13 +26,9 @@ public final class NettyKafkaTransport extends ChannelInboundHandlerAdapter
     implements KafkaTransport {
   private static final Logger LOG = LoggerFactory.getLogger(NettyKafkaTransport.class);
 
-  /** A partial frame up to this size is buffered until twice the node's budget is in use. */
-  private static final int GUARANTEED_FRAME_BYTES = 64 << 10;
-
-  private static final int MAX_ANONYMOUS_FRAME_BYTES = 4 << 10;
-
   private final MemoryBudget responseBudget;
   private final ProduceSplitter splitter;
+  private final KafkaFrameDecoder decoder;
   private final Channel channel;
   private final NettyLoop loop;
   private final @Nullable KafkaConnection connection;
@@ -45,6 +39,9 @@ public final class NettyKafkaTransport extends ChannelInboundHandlerAdapter
     this.channel = channel;
     this.loop = loop;
     this.connection = node.openConnection(loopIndex, this);
+    this.decoder =
+        new KafkaFrameDecoder(
+            channel, loop, node.getResources().requestBudget, connection, splitter);
     Authenticator authenticator = loop.getAuthenticator();
     if (connection != null && authenticator != null) {
       connection.requireAuthentication(authenticator, loop.findCertificatePrincipal(channel));
@@ -54,12 +51,7 @@ public final class NettyKafkaTransport extends ChannelInboundHandlerAdapter
   public static KafkaChannelHandler createChannelHandler(KafkaNode node) {
     return (channel, loopIndex, loop) -> {
       NettyKafkaTransport transport = new NettyKafkaTransport(node, channel, loopIndex, loop);
-      channel
-          .pipeline()
-          .addLast(
-              new FrameDecoder(
-                  node.getResources().requestBudget, transport.connection, transport.splitter),
-              transport);
+      channel.pipeline().addLast(transport.decoder, transport);
       if (transport.connection == null) {
         channel.close();
       }
@@ -91,9 +83,7 @@ public final class NettyKafkaTransport extends ChannelInboundHandlerAdapter
 
   @Override
   public void setReadEnabled(boolean enabled) {
-    if (channel.config().isAutoRead() != enabled) {
-      channel.config().setAutoRead(enabled);
-    }
+    decoder.setReadEnabled(enabled);
   }
 
   @Override
@@ -146,64 +136,6 @@ public final class NettyKafkaTransport extends ChannelInboundHandlerAdapter
       }
     } catch (RuntimeException | Error failure) {
       loop.reportFatalError(failure);
-    }
-  }
-
-  /** Splits the stream into frames, and charges the partial frame to the node's budget. */
-  private static final class FrameDecoder extends LengthFieldBasedFrameDecoder {
-    private final MemoryBudget budget;
-    private final @Nullable KafkaConnection connection;
-    private final ProduceSplitter splitter;
-    private int reservedBytes;
-
-    FrameDecoder(
-        MemoryBudget budget, @Nullable KafkaConnection connection, ProduceSplitter splitter) {
-      super(Integer.BYTES + KafkaConnection.MAX_REQUEST_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
-      this.budget = budget;
-      this.connection = connection;
-      this.splitter = splitter;
-    }
-
-    @Override
-    protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf input)
-        throws Exception {
-      if (!splitter.isSplitting() && connection != null && connection.mayBeKafkajs()) {
-        if (input.readableBytes() < ProduceSplitter.FRAME_START_BYTES) {
-          return null;
-        }
-        splitter.startFrame(input);
-      }
-      return splitter.isSplitting() ? splitter.readPart(input) : super.decode(context, input);
-    }
-
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
-      super.channelRead(context, message);
-      setReservedBytes(context.isRemoved() ? 0 : RetainedBuffers.getChargedBytes(internalBuffer()));
-      if (actualReadableBytes() > MAX_ANONYMOUS_FRAME_BYTES
-          && connection != null
-          && connection.awaitsAuthentication()) {
-        throw new IllegalStateException(
-            "A request before authentication exceeds " + MAX_ANONYMOUS_FRAME_BYTES + " bytes");
-      }
-      if (reservedBytes > GUARANTEED_FRAME_BYTES
-          ? budget.getAvailableBytes() < 0
-          : reservedBytes > 0 && !budget.fitsHardLimit(0)) {
-        throw new IllegalStateException("The node's request buffers are full");
-      }
-    }
-
-    @Override
-    protected void handlerRemoved0(ChannelHandlerContext context) {
-      setReservedBytes(0);
-      splitter.close();
-    }
-
-    private void setReservedBytes(int byteCount) {
-      if (byteCount != reservedBytes) {
-        budget.reserveBytes(byteCount - reservedBytes);
-        reservedBytes = byteCount;
-      }
     }
   }
 }

@@ -51,7 +51,7 @@ public final class KafkaConnection {
 
   public final KafkaLoop loop;
 
-  final RequestThrottle throttle;
+  public final RequestThrottle throttle;
 
   private final SendTimeBounds sendTime;
   private final KafkaTransport transport;

@@ -19,13 +19,16 @@ import org.jspecify.annotations.Nullable;
  * waits while its bucket is in debt, so neither a new connection nor a client that ignores the
  * response's throttle time evades it. A Produce request then waits for the {@link ProduceWindow}.
  */
-final class RequestThrottle {
+public final class RequestThrottle {
   /** How soon a waiting request notices a changed quota. */
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final KafkaConnection connection;
   private final KafkaLoop loop;
   private boolean isWaiting;
+
+  /** The size of the request that was charged before it was read, until it starts. */
+  private int prepaidBytes;
 
   RequestThrottle(KafkaConnection connection, KafkaLoop loop) {
     this.connection = connection;
@@ -38,10 +41,29 @@ final class RequestThrottle {
   }
 
   /**
+   * Charges a Produce request of which only the header has been read, and returns 0. If its quota
+   * is in debt, returns when to ask again instead.
+   */
+  public long prepayWrite(String clientId, int sizeBytes) {
+    Bucket bucket = findBucket(ApiKeys.PRODUCE, clientId);
+    long delayNanos = getDelayNanos(bucket);
+    if (bucket != null && delayNanos == 0) {
+      bucket.chargeBytes(sizeBytes, getNanos());
+      prepaidBytes = sizeBytes;
+    }
+    return Math.min(delayNanos, MAX_WAIT_NANOS);
+  }
+
+  /**
    * Runs {@code handler} now or when the quota allows it, unless the request is abandoned first.
    */
   void startRequest(KafkaRequest request, ApiMessage data, Runnable handler) {
-    Bucket bucket = findBucket(request);
+    boolean isPrepaid =
+        data instanceof ProduceRequestData && request.getSizeBytes() == prepaidBytes;
+    if (isPrepaid) {
+      prepaidBytes = 0;
+    }
+    Bucket bucket = isPrepaid ? null : findBucket(request);
     long delayNanos = getDelayNanos(bucket);
     isWaiting = delayNanos > 0;
     if (isWaiting) {
@@ -130,8 +152,11 @@ final class RequestThrottle {
   }
 
   private @Nullable Bucket findBucket(KafkaRequest request) {
+    return findBucket(request.getHeader().apiKey(), getClientId(request));
+  }
+
+  private @Nullable Bucket findBucket(ApiKeys apiKey, String clientId) {
     Map<QuotaEntity, Map<String, Long>> quotas = loop.getMetadata().getAccess().getQuotas();
-    ApiKeys apiKey = request.getHeader().apiKey();
     if (quotas.isEmpty() || (apiKey != ApiKeys.PRODUCE && apiKey != ApiKeys.FETCH)) {
       return null;
     }
@@ -140,7 +165,7 @@ final class RequestThrottle {
         quotas,
         apiKey == ApiKeys.PRODUCE ? QuotaEntity.PRODUCER_BYTE_RATE : QuotaEntity.CONSUMER_BYTE_RATE,
         principal.substring(principal.indexOf(':') + 1),
-        getClientId(request));
+        clientId);
   }
 
   private static String getClientId(KafkaRequest request) {
