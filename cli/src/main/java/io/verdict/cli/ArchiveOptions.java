@@ -6,11 +6,15 @@ import io.verdict.server.backup.archive.ObjectStore;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** A mixin for the location of an online backup. */
 final class ArchiveOptions {
+  /** It covers the write and the sync of a whole object, while 15 others are being written. */
+  private static final Duration DIRECTORY_TIMEOUT = Duration.ofMinutes(1);
+
   @Option(
       names = {"--to", "--from"},
       paramLabel = "URL",
@@ -48,11 +52,15 @@ final class ArchiveOptions {
           "--s3-endpoint and --s3-region need a URL of the form s3://BUCKET/PREFIX, not "
               + location);
     } else if (location.matches("(?i)file:/.*")) {
-      return new DirectoryStore(Path.of(URI.create(location)));
+      return openDirectory(Path.of(URI.create(location)));
     } else if (location.matches("\\s*\\w+:/.*")) {
       throw new IllegalArgumentException(
           "'%s' is neither a directory nor of the form s3://BUCKET/PREFIX".formatted(location));
     }
-    return new DirectoryStore(Path.of(location));
+    return openDirectory(Path.of(location));
+  }
+
+  private static ObjectStore openDirectory(Path root) {
+    return new TimeLimitedStore(new DirectoryStore(root), DIRECTORY_TIMEOUT);
   }
 }

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import io.verdict.client.ClusterLoss;
 import io.verdict.client.internal.ClientConfig;
-import io.verdict.server.backup.archive.ObjectStore;
+import io.verdict.server.backup.archive.ArchiveException;
 import io.verdict.server.backup.copy.Archiver;
 import io.verdict.server.recovery.backup.ClusterBackup;
 import io.verdict.server.recovery.plan.Findings.UndeliveredBatch;
@@ -157,7 +157,7 @@ final class BackupCommand {
   void listPoints(
       @Mixin ArchiveOptions archive, @Mixin PointOptions point, @Mixin OutputOptions output)
       throws IOException {
-    OnlineBackup backup = new OnlineBackup(archive.openStore(), output);
+    OnlineBackup backup = OnlineBackup.openWithRetries(archive, output);
     if (point.isGiven()) {
       backup.showPoint(point.findPoint(backup.store()));
     } else {
@@ -207,7 +207,7 @@ final class BackupCommand {
       exitCodeList = {
         "0:complete",
         "1:damaged, inconsistent, or not known to be from stopped nodes",
-        "4:intact, but some nodes are missing"
+        "4:the store cannot be read; or an offline backup is intact, but lacks some nodes"
       })
   int verifyBackup(
       @Mixin BackupOption option,
@@ -216,9 +216,7 @@ final class BackupCommand {
       @Mixin OutputOptions output)
       throws IOException {
     if (option.isOnline(archive, point)) {
-      ObjectStore store = archive.openStore();
-      new OnlineBackup(store, output).verifyPoint(point.findPoint(store));
-      return ExitCode.SUCCESS;
+      return verifyPoint(archive, point, output);
     }
 
     ClusterBackup.Summary summary = option.getBackup().checkManifests();
@@ -245,6 +243,24 @@ final class BackupCommand {
       return ExitCode.ERROR;
     }
     return summary.missingNodeIds().isEmpty() ? ExitCode.SUCCESS : ExitCode.UNKNOWN;
+  }
+
+  private static int verifyPoint(ArchiveOptions archive, PointOptions point, OutputOptions output)
+      throws ArchiveException {
+    try {
+      OnlineBackup backup = OnlineBackup.openWithRetries(archive, output);
+      backup.verifyPoint(point.findPoint(backup.store()));
+      return ExitCode.SUCCESS;
+    } catch (ArchiveException damage) {
+      throw damage;
+    } catch (IOException failure) {
+      output
+          .command
+          .commandLine()
+          .getErr()
+          .println("error: Cannot read the store, so the backup is not verified: " + failure);
+      return ExitCode.UNKNOWN;
+    }
   }
 
   @Command(
@@ -275,8 +291,8 @@ final class BackupCommand {
         throw new IllegalArgumentException(
             "Give --point or --time, so that every node gets the same restore point; see `verdict backup list`");
       }
-      ObjectStore store = archive.openStore();
-      new OnlineBackup(store, output).restoreNode(point.findPoint(store), nodeId, dataDirectory);
+      OnlineBackup backup = OnlineBackup.openWithRetries(archive, output);
+      backup.restoreNode(point.findPoint(backup.store()), nodeId, dataDirectory);
       return;
     }
 
@@ -334,7 +350,7 @@ final class BackupCommand {
     if (nodeId < 0) {
       throw new IllegalArgumentException("--node-id must be at least 0, but is " + nodeId);
     }
-    new OnlineBackup(archive.openStore(), output).followArchive(standbyName, nodeId, dataDirectory);
+    OnlineBackup.openWithRetries(archive, output).followArchive(standbyName, nodeId, dataDirectory);
   }
 
   @Command(

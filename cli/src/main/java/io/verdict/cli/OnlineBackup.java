@@ -49,6 +49,15 @@ record OnlineBackup(ObjectStore store, OutputOptions output) {
   private static final Duration FENCE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(10);
 
+  /** Opens a backup for a command that does not itself repeat every failed call of the store. */
+  static OnlineBackup openWithRetries(ArchiveOptions archive, OutputOptions output)
+      throws IOException {
+    OnlineBackup backup = new OnlineBackup(archive.openStore(), output);
+    ProgressPrinter printer = backup.new ProgressPrinter(/* printsPoints= */ false);
+    return new OnlineBackup(
+        new RetryingStore(backup.store, STALL_TIMEOUT, printer::onFailure), output);
+  }
+
   /** {@code storedBytes} is the size of the point's chain up to it. */
   record PointReport(String point, String time, long storedBytes) {
     PointReport(Manifest point) {

@@ -1,23 +1,25 @@
 package io.verdict.cli;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Suppliers;
 import io.verdict.server.backup.archive.ObjectStore;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
-import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
@@ -27,6 +29,7 @@ import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * Keeps objects in an S3 bucket, under names that start with {@code prefix}. The store must support
@@ -34,6 +37,14 @@ import software.amazon.awssdk.services.s3.model.S3Object;
  */
 record S3Store(S3Client client, String bucket, String prefix) implements ObjectStore {
   private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
+
+  /** The SDK makes up to three attempts of a request. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Ends a transfer that is too slow to be useful, but never stalls. */
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(10);
+
+  private static final Duration PROFILE_RELOAD_INTERVAL = Duration.ofSeconds(5);
 
   /** Takes the credentials, and any null argument, from the AWS SDK's usual sources. */
   static S3Store openStore(URI url, @Nullable URI endpoint, @Nullable String region)
@@ -48,10 +59,22 @@ record S3Store(S3Client client, String bucket, String prefix) implements ObjectS
   static S3ClientBuilder createBuilder(@Nullable URI endpoint, @Nullable String region) {
     S3ClientBuilder builder =
         S3Client.builder()
-            .httpClientBuilder(UrlConnectionHttpClient.builder())
+            .httpClientBuilder(unused -> new StallTimeoutClient(STALL_TIMEOUT))
             .overrideConfiguration(
-                configuration -> configuration.addExecutionInterceptor(new ContentLengthCheck()))
-            // Every object has its own checksum, and some stores reject the SDK's.
+                configuration ->
+                    configuration
+                        .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
+                        .addExecutionInterceptor(new ListingBuffer()))
+            // The SDK's own reloading misses a new file whose modification time is in the past.
+            .credentialsProvider(
+                DefaultCredentialsProvider.builder()
+                    .profileFile(
+                        Suppliers.memoizeWithExpiration(
+                            ProfileFile::defaultProfileFile, PROFILE_RELOAD_INTERVAL))
+                    .build())
+            // Content-MD5 is the only checksum that every store accepts. Some require it in a
+            // deletion, and a bucket with Object Lock requires it in an upload.
+            .addPlugin(LegacyMd5Plugin.create())
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
     if (endpoint != null) {
@@ -74,7 +97,12 @@ record S3Store(S3Client client, String bucket, String prefix) implements ObjectS
         () -> {
           try {
             client.putObject(
-                request -> request.bucket(bucket).key(prefix + name).ifNoneMatch("*"),
+                request ->
+                    request
+                        .bucket(bucket)
+                        .key(prefix + name)
+                        .ifNoneMatch("*")
+                        .contentMD5(Md5Utils.md5AsBase64(contents)),
                 RequestBody.fromBytes(contents));
           } catch (S3Exception failure) {
             if (failure.statusCode() != HttpURLConnection.HTTP_PRECON_FAILED) {
@@ -180,7 +208,8 @@ record S3Store(S3Client client, String bucket, String prefix) implements ObjectS
   private static <T> T callStore(Supplier<T> call) throws IOException {
     try {
       return call.get();
-    } catch (SdkException | UncheckedIOException failure) {
+    } catch (RuntimeException failure) {
+      // Credential providers throw other exceptions than SdkException if a refresh fails.
       throw new IOException(failure.getMessage(), failure);
     }
   }

@@ -4,17 +4,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Timeout.ThreadMode;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** Faulty responses of a store. */
 class S3StoreTest {
@@ -28,14 +40,7 @@ class S3StoreTest {
   void startServer() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.start();
-    URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-    store =
-        new S3Store(
-            S3Store.createBuilder(endpoint, "us-east-1")
-                .credentialsProvider(AnonymousCredentialsProvider.create())
-                .build(),
-            "bucket",
-            "");
+    store = new S3Store(createBuilder().build(), "bucket", "");
   }
 
   @AfterEach
@@ -63,6 +68,94 @@ class S3StoreTest {
     server.createContext("/", exchange -> exchange.sendResponseHeaders(200, -1));
 
     assertThatIOException().isThrownBy(() -> store.listDirectory("a"));
+  }
+
+  @Test
+  @Timeout(value = 90, threadMode = ThreadMode.SEPARATE_THREAD)
+  void repeatsAnUploadThatTheStoreStopsReading() throws IOException {
+    byte[] contents = new byte[32 << 20];
+    AtomicInteger requestCount = new AtomicInteger();
+    AtomicLong storedBytes = new AtomicLong();
+    server.createContext(
+        "/",
+        exchange -> {
+          // An exchange without a response stays open.
+          if (requestCount.getAndIncrement() > 0) {
+            storedBytes.set(exchange.getRequestBody().transferTo(OutputStream.nullOutputStream()));
+            exchange.sendResponseHeaders(200, -1);
+          }
+        });
+
+    store.putIfAbsent("a/b", contents);
+
+    assertThat(storedBytes).hasValue(contents.length);
+  }
+
+  @Test
+  void completesAnUploadThatLastsLongerThanTheStallTimeout() throws IOException {
+    Duration timeout = Duration.ofSeconds(3);
+    byte[] contents = new byte[64 << 20];
+    AtomicLong receivedBytes = new AtomicLong();
+    server.createContext(
+        "/",
+        exchange -> {
+          for (int partIndex = 0; partIndex < 64; partIndex++) {
+            receivedBytes.addAndGet(exchange.getRequestBody().readNBytes(1 << 20).length);
+            Uninterruptibles.sleepUninterruptibly(timeout.dividedBy(partIndex < 48 ? 32 : 3_000));
+          }
+          exchange.sendResponseHeaders(200, -1);
+        });
+
+    try (S3Client client =
+        createBuilder().httpClientBuilder(unused -> new StallTimeoutClient(timeout)).build()) {
+      new S3Store(client, "bucket", "").putIfAbsent("a/b", contents);
+    }
+
+    assertThat(receivedBytes).hasValue(contents.length);
+  }
+
+  @Test
+  void sendsContentMd5WithAnUploadAndADeletion() throws IOException {
+    Map<String, Boolean> checksumMatchesByMethod = new ConcurrentHashMap<>();
+    server.createContext(
+        "/",
+        exchange -> {
+          String method = exchange.getRequestMethod();
+          checksumMatchesByMethod.put(
+              method,
+              Md5Utils.md5AsBase64(exchange.getRequestBody().readAllBytes())
+                  .equals(exchange.getRequestHeaders().getFirst("Content-MD5")));
+          byte[] body = (method.equals("GET") ? LISTING : "<DeleteResult/>").getBytes(UTF_8);
+          exchange.sendResponseHeaders(200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+
+    store.putIfAbsent("a/b", new byte[] {1, 2, 3});
+    store.deleteDirectory("a");
+
+    assertThat(checksumMatchesByMethod).containsEntry("PUT", true).containsEntry("POST", true);
+  }
+
+  /** The SDK's provider for {@code credential_process} throws this type. */
+  @Test
+  void reportsAFailedCredentialRefreshAsAFailureOfTheStore() {
+    AwsCredentialsProvider provider =
+        () -> {
+          throw new IllegalStateException("Failed to refresh process-based credentials.");
+        };
+
+    try (S3Client client = createBuilder().credentialsProvider(provider).build()) {
+      assertThatIOException()
+          .isThrownBy(() -> new S3Store(client, "bucket", "").getObject("a/b"))
+          .withMessageContaining("Failed to refresh");
+    }
+  }
+
+  private S3ClientBuilder createBuilder() {
+    URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    return S3Store.createBuilder(endpoint, "us-east-1")
+        .credentialsProvider(AnonymousCredentialsProvider.create());
   }
 
   private static HttpHandler interruptFirstResponse(String body, int deliveredBytes) {

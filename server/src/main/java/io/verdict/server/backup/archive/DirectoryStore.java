@@ -16,6 +16,7 @@ import java.nio.file.attribute.FileOwnerAttributeView;
 import java.nio.file.attribute.UserPrincipal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,35 +59,52 @@ public record DirectoryStore(Path root) implements ObjectStore {
 
   @Override
   public byte @Nullable [] getObject(String name) throws IOException {
-    try {
-      return Files.readAllBytes(root.resolve(name));
-    } catch (NoSuchFileException absent) {
-      return null;
-    }
+    return readIfPresent(name, Files::readAllBytes).orElse(null);
   }
 
   @Override
   public byte @Nullable [] getRange(String name, int offset, int length) throws IOException {
-    try (FileChannel channel = FileChannel.open(root.resolve(name))) {
+    return readIfPresent(name, path -> readRange(path, offset, length)).orElse(null);
+  }
+
+  private static byte[] readRange(Path path, int offset, int length) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
       byte[] contents = new byte[length];
       int readLength =
           Channels.newInputStream(channel.position(offset)).readNBytes(contents, 0, length);
       return readLength == length ? contents : Arrays.copyOf(contents, readLength);
-    } catch (NoSuchFileException absent) {
-      return null;
     }
   }
 
   @Override
   public List<String> listDirectory(String directory) throws IOException {
+    return readIfPresent(directory, MoreFiles::listFiles).stream()
+        .flatMap(List::stream)
+        .map(path -> path.getFileName().toString())
+        .sorted()
+        .toList();
+  }
+
+  /**
+   * An NFS client caches the absence of a name for up to a minute, until it sees that the directory
+   * has changed. Opening a directory makes it ask the server, so only then is an absence current.
+   */
+  private <T> Optional<T> readIfPresent(String name, PathReader<T> reader) throws IOException {
     try {
-      return MoreFiles.listFiles(root.resolve(directory)).stream()
-          .map(path -> path.getFileName().toString())
-          .sorted()
-          .toList();
+      Path path = root;
+      for (Path element : root.getFileSystem().getPath(name)) {
+        FileChannel.open(path).close();
+        path = path.resolve(element);
+      }
+      return Optional.of(reader.readPath(path));
     } catch (NoSuchFileException absent) {
-      return List.of();
+      return Optional.empty();
     }
+  }
+
+  @FunctionalInterface
+  private interface PathReader<T> {
+    T readPath(Path path) throws IOException;
   }
 
   @Override
