@@ -6,5 +6,7 @@
 - **Fix:** after a lossless promotion, each shard logs `StartLosslessGeneration`, which leaves the epochs of Kafka producers open. Their transactions continue on the standby, as after a restart.
   Native epochs still close, because the fenced primary's readers pass native transactions.
 - **Rejected:** refusing the promotion while a transaction is open. A running Flink job always has one, and a check without a race would need a second, revocable fence.
-- **Cost:** the record needs cluster version 5. At version 4 the standby still aborts those transactions, and the command says so.
-- **Tests:** `FencedPrimaryTest.stockTransactionCommitsAfterAPlannedPromotion` and `stockTransactionNeverCommitsAfterAnUnplannedPromotion`.
+- **Second fix:** the record needs cluster version 5, and at version 4 the command only printed that the transactions abort. It now refuses before the fence, whether or not one is open, and names the upgrade.
+  A primary that is already fenced at version 4 is still promoted, since the fence cannot be lifted. Only then does the command report aborted transactions.
+- **Cost:** a cluster at version 4 has no planned promotion, even without Kafka transactions.
+- **Tests:** `FencedPrimaryTest.stockTransactionCommitsAfterAPlannedPromotion`, `stockTransactionNeverCommitsAfterAnUnplannedPromotion`, and `Version4PromotionTest`.

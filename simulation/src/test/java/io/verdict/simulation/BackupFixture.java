@@ -2,6 +2,7 @@ package io.verdict.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import io.verdict.protocol.net.Versions;
 import io.verdict.client.Committed;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.ErrorCode;
@@ -63,12 +64,16 @@ abstract class BackupFixture {
                 broker.maxProducers(),
                 broker.maxOpenTransactions(),
                 broker.minRelayBrokerCount()));
-    scenario = Scenario.startCluster(new ClusterPlan(3, 3, 0, 3, 1, components));
+    scenario = Scenario.startCluster(Scenario.limitClusterVersion(new ClusterPlan(3, 3, 0, 3, 1, components), getMaxClusterVersion()));
     cluster = scenario.cluster;
     clients = new OutcomeClients(scenario);
     clients.createTopic();
     producer = clients.openProducer(null);
     archiver = new SimulatedArchiver(scenario.context, cluster, store, "archiver");
+  }
+
+  int getMaxClusterVersion() {
+    return Versions.LATEST;
   }
 
   /** Commits a record whose key and value are {@code key}. */

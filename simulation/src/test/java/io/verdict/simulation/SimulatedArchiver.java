@@ -1,5 +1,6 @@
 package io.verdict.simulation;
 
+import io.verdict.server.backup.archive.Origin;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.backup.archive.AsyncArchive;
 import io.verdict.server.backup.archive.Manifest;
@@ -61,6 +62,10 @@ final class SimulatedArchiver implements Archiver.Listener {
                   this::onFailure);
           return isPlanned ? failover.promoteAsPlanned(archiver) : failover.promoteWithoutPrimary();
         });
+  }
+
+  CompletableFuture<Void> startFence(Origin origin) {
+    return startProcess(archiver -> archiver.fenceCluster(origin, Duration.ofSeconds(20)));
   }
 
   CompletableFuture<Void> startForgetting() {

@@ -2,6 +2,8 @@ package io.verdict.server.backup.copy;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.backup.archive.ArchiveException;
 import io.verdict.server.backup.archive.AsyncArchive;
@@ -48,7 +50,14 @@ public record Failover(
                         : findLastPoint().thenCompose(unused -> archiver.createPoint(stallTimeout)))
                     .thenCompose(
                         point ->
-                            checkStandby(point)
+                            readCluster(point)
+                                .thenCompose(
+                                    cluster -> {
+                                      if (!isClosed) {
+                                        checkClusterVersion(cluster.metadata());
+                                      }
+                                      return checkStandby(cluster);
+                                    })
                                 .thenCompose(
                                     unused -> archiver.fenceCluster(point.origin(), NO_TIMEOUT)))
                     .thenCompose(
@@ -63,6 +72,7 @@ public record Failover(
   /** The primary's archiver fences it when it next reaches the store. */
   public CompletableFuture<Promotion> promoteWithoutPrimary() {
     return findLastPoint()
+        .thenCompose(this::readCluster)
         .thenCompose(this::checkStandby)
         .thenCompose(unused -> storePromotion())
         .thenApply(this::checkName);
@@ -98,23 +108,29 @@ public record Failover(
     return promotion;
   }
 
-  /** Refuses a standby unless its running and current nodes are a majority of every group. */
-  private CompletableFuture<Void> checkStandby(Manifest point) {
+  private CompletableFuture<RestoredCluster> readCluster(Manifest point) {
     MetadataReader metadata = new MetadataReader(archive);
-    return retryStep(() -> metadata.readCluster(point, /* isLossless= */ false), getDeadlineNanos())
-        .thenCompose(
-            cluster ->
-                callArchive(blocking -> new StandbyRegistry(blocking, standbyName).listNodes())
-                    .thenAccept(
-                        nodeIds ->
-                            checkMajority(cluster, nodeIds, "has the nodes %s".formatted(nodeIds)))
-                    .thenCompose(
-                        unused ->
-                            callArchive(
-                                blocking ->
-                                    new StandbyRegistry(blocking, standbyName).writeProbe()))
-                    .thenCompose(
-                        probeNumber -> awaitAnswers(cluster, probeNumber, getDeadlineNanos())));
+    return retryStep(() -> metadata.readCluster(point, /* isLossless= */ false), getDeadlineNanos());
+  }
+
+  /**
+   * A transaction can begin between any check and the fence, so the open ones do not decide this.
+   * An earlier fence cannot be lifted, so its promotion must complete.
+   */
+  private static void checkClusterVersion(ClusterMetadata metadata) {
+    if (metadata.getClusterVersion() < Versions.V5 && !metadata.isFenced()) {
+      throw new IllegalArgumentException(
+          "A planned promotion needs cluster version %d, since version %d would abort the open transactions of Kafka producers, such as those of a completed Flink checkpoint. The primary is not fenced. Upgrade the standby, the archiver and then the primary to release 0.5, unset cluster.version.max, and repeat this command"
+              .formatted(Versions.V5, metadata.getClusterVersion()));
+    }
+  }
+
+  /** Refuses a standby unless its running and current nodes are a majority of every group. */
+  private CompletableFuture<Void> checkStandby(RestoredCluster cluster) {
+    return callArchive(blocking -> new StandbyRegistry(blocking, standbyName).listNodes())
+        .thenAccept(nodeIds -> checkMajority(cluster, nodeIds, "has the nodes %s".formatted(nodeIds)))
+        .thenCompose(unused -> callArchive(blocking -> new StandbyRegistry(blocking, standbyName).writeProbe()))
+        .thenCompose(probeNumber -> awaitAnswers(cluster, probeNumber, getDeadlineNanos()));
   }
 
   /**
