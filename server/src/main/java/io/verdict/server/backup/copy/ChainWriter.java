@@ -3,6 +3,7 @@ package io.verdict.server.backup.copy;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
@@ -137,7 +138,8 @@ final class ChainWriter {
                           return Steps.runForEach(
                                   taken.connection().equals(knownConnection) ? List.of() : known,
                                   1,
-                                  new HistoryCheck(source, taken.cut())::checkManifest)
+                                  // The last one was checked against the earlier one.
+ manifest -> new HistoryCheck(source, taken.cut()).checkManifest(manifest, /* needsProof= */ manifest.equals(Iterables.getLast(known))))
                               .thenCompose(unused -> copyCut(previous, taken));
                         }));
   }

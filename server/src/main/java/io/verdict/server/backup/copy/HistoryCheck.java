@@ -1,5 +1,6 @@
 package io.verdict.server.backup.copy;
 
+import java.util.ArrayList;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
@@ -61,8 +62,12 @@ record HistoryCheck(SourceCluster source, Cut cut) {
     }
   }
 
-  /** It omits the entries that retention has deleted. */
-  CompletableFuture<Void> checkManifest(Manifest manifest) {
+  /**
+   * Unless {@code needsProof}, it omits the entries that retention has deleted. Otherwise a process
+   * that has run since the manifest replaces their comparison, since a rollback stops every node.
+   */
+  CompletableFuture<Void> checkManifest(Manifest manifest, boolean needsProof) {
+    List<LogDigest> deletedDigests = new ArrayList<>();
     return Steps.runForEach(
         manifest.digests(),
         1,
@@ -70,10 +75,22 @@ record HistoryCheck(SourceCluster source, Cut cut) {
             checkDigest(
                 expected,
                 LogDigest.createEmpty(
-                    expected.groupId(), expected.previousIndex(), expected.previousTerm())));
+                    expected.groupId(), expected.previousIndex(), expected.previousTerm()), deletedDigests))
+        .thenCompose(unused -> needsProof && !deletedDigests.isEmpty() ? checkNodeIsRunning(manifest) : Steps.completeNow());
   }
 
-  private CompletableFuture<Void> checkDigest(LogDigest expected, LogDigest actual) {
+  private CompletableFuture<Void> checkNodeIsRunning(Manifest manifest) {
+    return source.isAnyRunning(manifest.incarnations()).thenAccept(isRunning -> {
+      if (!isRunning) {
+        throw new BackupException(
+            ErrorCode.INVALID_REQUEST,
+            "The cluster may have been rolled back: since the manifest %s, retention has deleted its last entries, and the nodes %s have restarted or are unreachable. Keep this backup, and use another URL"
+                .formatted(manifest.id(), manifest.incarnations().stream().map(Manifest.Incarnation::nodeId).toList()));
+      }
+    });
+  }
+
+  private CompletableFuture<Void> checkDigest(LogDigest expected, LogDigest actual, List<LogDigest> deletedDigests) {
     if (actual.lastIndex() == expected.lastIndex()) {
       return actual.equals(expected)
           ? Steps.completeNow()
@@ -98,8 +115,11 @@ record HistoryCheck(SourceCluster source, Cut cut) {
                 extended = extended.addEntry(entry);
               }
               return switch (page.status()) {
-                case READ -> checkDigest(expected, extended);
-                case DELETED -> Steps.completeNow();
+                case READ -> checkDigest(expected, extended, deletedDigests);
+                case DELETED -> {
+deletedDigests.add(expected);
+yield Steps.completeNow();
+}
                 case DIVERGED -> throw createRollbackFailure();
                 case UNAVAILABLE ->
                     throw group.upperIndex() < expected.lastIndex()

@@ -2,6 +2,8 @@ package io.verdict.server.backup.copy;
 
 import static java.util.Objects.requireNonNull;
 
+import io.verdict.server.backup.archive.Manifest.Incarnation;
+import java.util.Optional;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.log.GroupIds;
@@ -40,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An archiver's connections to its cluster. It is confined to its event loop. */
 public final class SourceCluster implements AutoCloseable {
+  /** Each adds 9 incompressible bytes to every manifest. */
+  private static final int MAX_INCARNATION_COUNT = 8;
+
   private final EventLoop loop;
   private final BackupCalls calls;
   private final ClusterClient cluster;
@@ -107,6 +112,30 @@ public final class SourceCluster implements AutoCloseable {
         taken.nodeId(),
         requestId -> new ReadLogs(requestId, List.of()),
         LogPages.class);
+  }
+
+  /** Returns a few connected nodes of {@code cut}, the leaders of its first groups. */
+  List<Incarnation> listIncarnations(Cut cut) {
+    return cut.groups().stream()
+        .map(group -> findIncarnation(cluster.getConnection(group.nodeId(), group.groupId())))
+        .flatMap(Optional::stream)
+        .distinct()
+        .limit(MAX_INCARNATION_COUNT)
+        .toList();
+  }
+
+  /** Reports whether one of {@code incarnations} still runs. */
+  CompletableFuture<Boolean> isAnyRunning(List<Incarnation> incarnations) {
+    BooleanSupplier isRunning =
+        () -> incarnations.stream().anyMatch(expected ->
+            findIncarnation(cluster.getConnection(expected.nodeId(), GroupIds.METADATA)).equals(Optional.of(expected)));
+    return waitUntil(isRunning).thenApply(unused -> isRunning.getAsBoolean());
+  }
+
+  private static Optional<Incarnation> findIncarnation(@Nullable Connection connection) {
+    return Optional.ofNullable(connection)
+        .map(open -> open.getPeer().node())
+        .map(node -> new Incarnation(node.nodeId(), node.incarnationId()));
   }
 
   CompletableFuture<ClusterFenced> fenceCluster(Origin origin) {
