@@ -68,6 +68,14 @@ final class RecoverCommand implements Callable<Integer> {
         description =
             "A node whose data is given up for good; repeatable. Every node must be inspected or excluded.")
     Set<Integer> nodeIds = new TreeSet<>();
+
+    @Option(
+        names = "--import-node",
+        split = ",",
+        paramLabel = "ID",
+        description =
+            "An inspected broker that an earlier recovery excluded; repeatable. Its replicas become a topic __recovered-N.")
+    Set<Integer> importedNodeIds = new TreeSet<>();
   }
 
   static final class AcceptanceOption {
@@ -109,7 +117,8 @@ final class RecoverCommand implements Callable<Integer> {
         NodeInspector.checkKeyStores(disk);
         disks.add(disk);
       }
-      LocalRecovery recovery = new LocalRecovery(disks, exclusions.nodeIds);
+      LocalRecovery recovery =
+          new LocalRecovery(disks, exclusions.nodeIds, exclusions.importedNodeIds);
       RecoveryPlan plan = recovery.createPlan(System.currentTimeMillis(), new SecureRandom());
       if (acceptance.acceptsDataLoss) {
         recovery.applyPlan(plan);
@@ -150,7 +159,7 @@ final class RecoverCommand implements Callable<Integer> {
       throws IOException {
     try (FileDisk workDisk = FileDisk.open(work.directory)) {
       WorkDirectory files = new WorkDirectory(workDisk);
-      InspectedCluster cluster = files.readSummaries(excluded.nodeIds);
+      InspectedCluster cluster = files.readSummaries(excluded.nodeIds, excluded.importedNodeIds);
       List<Integer> unsearchedIds = cluster.listUnsearchedNodeIds();
       if (!unsearchedIds.isEmpty()) {
         files.writeSearchRequest(cluster);

@@ -160,11 +160,12 @@ class BackupContinuityTest extends BackupFixture {
     archiver.createPoint();
     cluster.nodes.stream()
         .filter(node -> node.getNodeId() != findNewestPoint().incarnations().get(0).nodeId())
-        .forEach(node -> {
-          node.killProcess();
-          node.startProcess();
-          scenario.runFor(ofSeconds(5));
-        });
+        .forEach(
+            node -> {
+              node.killProcess();
+              node.startProcess();
+              scenario.runFor(ofSeconds(5));
+            });
     commitKeys(scenario, "new", 600);
     scenario.runFor(ofSeconds(40));
 

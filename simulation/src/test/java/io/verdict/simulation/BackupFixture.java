@@ -2,10 +2,10 @@ package io.verdict.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import io.verdict.protocol.net.Versions;
 import io.verdict.client.Committed;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.server.backup.archive.Archive;
 import io.verdict.server.backup.archive.Catalog;
@@ -64,7 +64,10 @@ abstract class BackupFixture {
                 broker.maxProducers(),
                 broker.maxOpenTransactions(),
                 broker.minRelayBrokerCount()));
-    scenario = Scenario.startCluster(Scenario.limitClusterVersion(new ClusterPlan(3, 3, 0, 3, 1, components), getMaxClusterVersion()));
+    scenario =
+        Scenario.startCluster(
+            Scenario.limitClusterVersion(
+                new ClusterPlan(3, 3, 0, 3, 1, components), getMaxClusterVersion()));
     cluster = scenario.cluster;
     clients = new OutcomeClients(scenario);
     clients.createTopic();

@@ -86,6 +86,21 @@ class CompactedRecoveryTest {
     assertThat(findRecoveredGroup(findings).incomplete()).isTrue();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "catch-up-recovery-serves-overwritten-values: a snapshot discards the former log",
+      withExceptions = MultipleFailuresError.class)
+  void keepsTheKeysThatTheOnlySurvivorHadBeforeItsCatchUp() throws IOException {
+    List<SimulatedNode> hosts = createTopic(3, 1);
+    scenario.waitUntilReplicated();
+    interruptCopyAfterFirstChunk(hosts.get(2));
+
+    recoverWithout(hosts.subList(0, 2));
+
+    Set<String> keys = readKeys();
+    assertAll(() -> assertThat(keys).contains("key0", "key1", "key2", "key3"));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void servesTheChunksOfAPartialCopyDirectlyAfterTheRecovery(int earlierPassCount)

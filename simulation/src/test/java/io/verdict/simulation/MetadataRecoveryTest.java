@@ -44,7 +44,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code verdict recover} where the survivors are older than the brokers' disks. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -418,18 +417,66 @@ class MetadataRecoveryTest {
         .isEqualTo(2 * RECORD_COUNT);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "recover-deletes-unknown-newer-replica: storage cannot give a log another group id",
-      withExceptions = AssertionError.class)
-  void servesUnknownBrokersReplicaAfterTheOutdatedSurvivorContinued() throws IOException {
-    returnExcludedBroker(createTopicWithRecords("moved", 3));
+  @ParameterizedTest(name = "wasRebuilt={0}")
+  @ValueSource(booleans = {false, true})
+  void servesUnknownBrokersReplicaAfterTheOutdatedSurvivorContinued(boolean wasRebuilt)
+      throws IOException {
+    int groupId = createTopicWithRecords("moved", 3);
+    SimulatedNode broker = returnExcludedBroker(groupId);
+    if (wasRebuilt) {
+      SimulatedNode.Backup excludedDisk = broker.createBackup();
+      broker.eraseDisk();
+      broker.startProcess();
+      scenario.runFor(Duration.ofSeconds(30));
+      broker.restoreBackup(excludedDisk);
+    }
+
+    Findings findings = new SimulatedRecovery(scenario).importBroker(broker);
     scenario.runFor(Duration.ofSeconds(30));
 
+    assertThat(findings.unknownPartitions())
+        .containsExactly(
+            new AffectedPartition(groupId, "__recovered-1", 0, List.of(broker.getNodeId())));
+    int importedGroupId = requireNonNull(getMetadata().getTopic("__recovered-1")).groupIds()[0];
     OutcomeClients clients = new OutcomeClients(scenario);
-    assertThat(getMetadata().getPartitions())
-        .extracting(partition -> clients.countRecords(partition.groupId()))
-        .contains(2 * RECORD_COUNT);
+    assertThat(clients.countRecords(importedGroupId)).isEqualTo(2 * RECORD_COUNT);
+    assertThat(clients.countRecords(groupId)).isEqualTo(RECORD_COUNT);
+    assertThat(getMetadata().getNextGroupId()).isGreaterThan(importedGroupId);
+  }
+
+  /** The broker is still a voter of a partition that has kept its majority. */
+  @Test
+  void importedBrokerRejoinsItsPartitionsAndKeepsItsRecordsAfterAPowerLoss() throws IOException {
+    int groupId = createTopicWithRecords("shared", 3);
+    SimulatedNode broker = scenario.cluster.getHosts(groupId).get(0);
+    // A checkpoint moves the records into segments.
+    scenario.runFor(Duration.ofMinutes(2));
+    loseControllerMajority();
+    broker.killProcess();
+    new SimulatedRecovery(scenario).recoverCluster(List.of(broker));
+    commitRecords("shared");
+
+    new SimulatedRecovery(scenario).importBroker(broker);
+    scenario.runFor(Duration.ofSeconds(30));
+    broker.losePower();
+    broker.startProcess();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    scenario.waitUntilReplicated();
+    int importedGroupId = requireNonNull(getMetadata().getTopic("__recovered-1")).groupIds()[0];
+    assertThat(broker.disk.listDirectory("segments"))
+        .anyMatch(name -> name.startsWith(importedGroupId + "-"));
+    assertThat(new OutcomeClients(scenario).countRecords(importedGroupId)).isEqualTo(RECORD_COUNT);
+    assertThat(countStoredRecords(broker, groupId)).isEqualTo(2 * RECORD_COUNT);
+  }
+
+  @Test
+  void refusesToImportABrokerOfTheCurrentGeneration() {
+    createTopicWithRecords("current", 3);
+
+    assertThatThrownBy(
+            () -> new SimulatedRecovery(scenario).importBroker(scenario.cluster.brokers.get(0)))
+        .hasMessageContaining("does not precede a recovery");
   }
 
   private SimulatedNode returnExcludedBroker(int groupId) throws IOException {

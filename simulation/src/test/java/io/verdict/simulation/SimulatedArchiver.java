@@ -1,10 +1,10 @@
 package io.verdict.simulation;
 
-import io.verdict.server.backup.archive.Origin;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.backup.archive.AsyncArchive;
 import io.verdict.server.backup.archive.Manifest;
 import io.verdict.server.backup.archive.ObjectStore;
+import io.verdict.server.backup.archive.Origin;
 import io.verdict.server.backup.archive.Promotion;
 import io.verdict.server.backup.call.Steps;
 import io.verdict.server.backup.copy.Archiver;

@@ -46,6 +46,19 @@ record SimulatedRecovery(Scenario scenario) {
     return plan.findings();
   }
 
+  /** Recovers with the data directory of {@code broker}, and starts every node. */
+  Findings importBroker(SimulatedNode broker) throws IOException {
+    LocalRecovery inspected = createProcedure(List.of(), false);
+    var procedure =
+        new LocalRecovery(
+            inspected.disks(), inspected.excludedNodeIds(), Set.of(broker.getNodeId()));
+    RecoveryPlan plan = createPlan(procedure);
+    procedure.applyPlan(plan);
+    scenario.simulation.monitor.resetHistory();
+    scenario.cluster.startNodes();
+    return plan.findings();
+  }
+
   Findings recoverCluster() throws IOException {
     return recoverCluster(List.of());
   }

@@ -36,7 +36,8 @@ class Version4PromotionTest extends BackupFixture {
     scenario.runFor(Duration.ofSeconds(3));
     assertThat(cluster.getMetadata().isFenced()).isFalse();
     assertThat(standby.promoteStandby(/* isPlanned= */ false).isLossless()).isFalse();
-    assertThat(readRecords(standby.startCluster(), TOPIC).values()).containsExactly("kept", "later");
+    assertThat(readRecords(standby.startCluster(), TOPIC).values())
+        .containsExactly("kept", "later");
   }
 
   /** A promotion of release 0.4 was interrupted after its fence. */

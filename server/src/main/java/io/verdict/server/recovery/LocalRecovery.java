@@ -18,7 +18,12 @@ import java.util.random.RandomGenerator;
 /**
  * All steps of a recovery, for stopped nodes whose data directories are on one machine. It blocks.
  */
-public record LocalRecovery(List<? extends Disk> disks, Set<Integer> excludedNodeIds) {
+public record LocalRecovery(
+    List<? extends Disk> disks, Set<Integer> excludedNodeIds, Set<Integer> importedNodeIds) {
+  public LocalRecovery(List<? extends Disk> disks, Set<Integer> excludedNodeIds) {
+    this(disks, excludedNodeIds, Set.of());
+  }
+
   /** Changes nothing. */
   public RecoveryPlan createPlan(long wallClockMillis, RandomGenerator random) throws IOException {
     InspectedCluster cluster = inspectNodes(List.of());
@@ -45,7 +50,7 @@ public record LocalRecovery(List<? extends Disk> disks, Set<Integer> excludedNod
         summaries.add(NodeInspector.inspectNode(disk, searchedIds));
       }
     }
-    return new InspectedCluster(summaries, excludedNodeIds);
+    return new InspectedCluster(summaries, excludedNodeIds, importedNodeIds);
   }
 
   private boolean isExcluded(Disk disk) throws IOException {

@@ -40,7 +40,8 @@ public record WorkDirectory(Disk disk) {
   }
 
   /** Removes the plan too, so that it is not applied after its successor could not be made. */
-  public InspectedCluster readSummaries(Set<Integer> excludedNodeIds) throws IOException {
+  public InspectedCluster readSummaries(Set<Integer> excludedNodeIds, Set<Integer> importedNodeIds)
+      throws IOException {
     RecoveryPlan.FILE.deleteRecord(disk);
     List<NodeSummary> summaries = new ArrayList<>();
     for (String name : disk.listDirectory("")) {
@@ -48,7 +49,7 @@ public record WorkDirectory(Disk disk) {
         summaries.add(NodeSummary.FILE.withPath(name).readRequiredRecord(disk));
       }
     }
-    return new InspectedCluster(summaries, excludedNodeIds);
+    return new InspectedCluster(summaries, excludedNodeIds, importedNodeIds);
   }
 
   public void writeSearchRequest(InspectedCluster cluster) throws IOException {

@@ -25,4 +25,11 @@ public sealed interface LogEdit {
   /** Moves the log to {@code directory}, and leaves an empty one of a new {@code generation}. */
   @Tag(4)
   record Archive(int groupId, long generation, String directory) implements LogEdit {}
+
+  /**
+   * Gives the log the unused {@code newGroupId}, and leaves an empty one of a new {@code
+   * generation}.
+   */
+  @Tag(5)
+  record Move(int groupId, long generation, int newGroupId) implements LogEdit {}
 }

@@ -55,6 +55,8 @@ public final class OfflineLogEditor {
       continueLog(createEmptyGroup(edit.groupId(), creation.generation()), 0, creation.entries());
     } else if (edit instanceof LogEdit.Demote demotion) {
       demoteReplica(getGroup(edit.groupId()), demotion.generation());
+    } else if (edit instanceof LogEdit.Move move) {
+      moveLog(getGroup(edit.groupId()), move);
     } else {
       archiveLog(getGroup(edit.groupId()), (LogEdit.Archive) edit);
     }
@@ -83,6 +85,41 @@ public final class OfflineLogEditor {
       LogArchive.writeArchive(disk, archive.directory(), group);
       continueLog(createEmptyGroup(group.groupId(), archive.generation()), 0, List.of());
     }
+  }
+
+  /** The former names of the segments stay valid until the checkpoint is replaced. */
+  private void moveLog(GroupState group, LogEdit.Move move) throws IOException {
+    if (storedGroups.containsKey(move.newGroupId())) {
+      return;
+    }
+
+    List<SegmentInfo> segments = new ArrayList<>();
+    for (SegmentInfo former : group.segments()) {
+      SegmentInfo segment = former.withGroupId(move.newGroupId());
+      // The storage reports a missing file when it reads the segment.
+      if (disk.exists(former.getPath()) && !disk.exists(segment.getPath())) {
+        disk.createLink(former.getPath(), segment.getPath());
+      }
+      segments.add(segment);
+    }
+    if (!segments.isEmpty()) {
+      disk.syncDirectory(SegmentInfo.DIRECTORY);
+    }
+
+    GroupState moved =
+        new GroupState(
+            move.newGroupId(),
+            state.position(),
+            group.currentTerm(),
+            group.votedFor(),
+            group.commitIndex(),
+            group.snapshot(),
+            group.terms(),
+            segments,
+            group.entries());
+    storedGroups.put(moved.groupId(), moved);
+    checkpointGroups.put(moved.groupId(), moved);
+    continueLog(createEmptyGroup(group.groupId(), move.generation()), 0, List.of());
   }
 
   private GroupState getGroup(int groupId) {

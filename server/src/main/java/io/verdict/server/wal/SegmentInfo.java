@@ -25,6 +25,11 @@ record SegmentInfo(
     return DIRECTORY + "/" + groupId + "-" + baseIndex + "-" + segmentId + SUFFIX;
   }
 
+  SegmentInfo withGroupId(int newGroupId) {
+    return new SegmentInfo(
+        newGroupId, segmentId, baseIndex, headBytes, slotCount, pointCount, end, lastAppendMillis);
+  }
+
   long getLastIndex() {
     return end.lastIndex();
   }

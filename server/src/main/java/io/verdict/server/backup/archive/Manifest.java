@@ -22,7 +22,7 @@ public record Manifest(
     List<GroupCopy> groups,
     List<DataObject> objects,
     @TaggedField(0) List<LogDigest> digests,
- @TaggedField(1) List<Incarnation> incarnations) {
+    @TaggedField(1) List<Incarnation> incarnations) {
   /** One run of a node's process. */
   public record Incarnation(int nodeId, long incarnationId) {}
 

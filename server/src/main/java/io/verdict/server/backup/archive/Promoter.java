@@ -100,7 +100,8 @@ public record Promoter(Archive archive) {
               List.of(),
               List.of(),
               List.of(),
-              List.of(), List.of()),
+              List.of(),
+              List.of()),
           /* isCompressed= */ false);
       last = archive.findLastManifest(chain);
     }

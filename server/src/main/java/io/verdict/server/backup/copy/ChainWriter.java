@@ -2,8 +2,8 @@ package io.verdict.server.backup.copy;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
@@ -139,7 +139,12 @@ final class ChainWriter {
                                   taken.connection().equals(knownConnection) ? List.of() : known,
                                   1,
                                   // The last one was checked against the earlier one.
- manifest -> new HistoryCheck(source, taken.cut()).checkManifest(manifest, /* needsProof= */ manifest.equals(Iterables.getLast(known))))
+                                  manifest ->
+                                      new HistoryCheck(source, taken.cut())
+                                          .checkManifest(
+                                              manifest,
+                                              /* needsProof= */ manifest.equals(
+                                                  Iterables.getLast(known))))
                               .thenCompose(unused -> copyCut(previous, taken));
                         }));
   }

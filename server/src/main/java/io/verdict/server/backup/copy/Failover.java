@@ -2,9 +2,9 @@ package io.verdict.server.backup.copy;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Versions;
 import io.verdict.server.backup.archive.ArchiveException;
 import io.verdict.server.backup.archive.AsyncArchive;
 import io.verdict.server.backup.archive.Catalog;
@@ -110,7 +110,8 @@ public record Failover(
 
   private CompletableFuture<RestoredCluster> readCluster(Manifest point) {
     MetadataReader metadata = new MetadataReader(archive);
-    return retryStep(() -> metadata.readCluster(point, /* isLossless= */ false), getDeadlineNanos());
+    return retryStep(
+        () -> metadata.readCluster(point, /* isLossless= */ false), getDeadlineNanos());
   }
 
   /**
@@ -128,8 +129,11 @@ public record Failover(
   /** Refuses a standby unless its running and current nodes are a majority of every group. */
   private CompletableFuture<Void> checkStandby(RestoredCluster cluster) {
     return callArchive(blocking -> new StandbyRegistry(blocking, standbyName).listNodes())
-        .thenAccept(nodeIds -> checkMajority(cluster, nodeIds, "has the nodes %s".formatted(nodeIds)))
-        .thenCompose(unused -> callArchive(blocking -> new StandbyRegistry(blocking, standbyName).writeProbe()))
+        .thenAccept(
+            nodeIds -> checkMajority(cluster, nodeIds, "has the nodes %s".formatted(nodeIds)))
+        .thenCompose(
+            unused ->
+                callArchive(blocking -> new StandbyRegistry(blocking, standbyName).writeProbe()))
         .thenCompose(probeNumber -> awaitAnswers(cluster, probeNumber, getDeadlineNanos()));
   }
 

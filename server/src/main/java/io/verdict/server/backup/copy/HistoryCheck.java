@@ -1,6 +1,5 @@
 package io.verdict.server.backup.copy;
 
-import java.util.ArrayList;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
@@ -14,6 +13,7 @@ import io.verdict.server.backup.archive.LogDigest;
 import io.verdict.server.backup.archive.Manifest;
 import io.verdict.server.backup.call.BackupException;
 import io.verdict.server.backup.call.Steps;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -69,28 +69,41 @@ record HistoryCheck(SourceCluster source, Cut cut) {
   CompletableFuture<Void> checkManifest(Manifest manifest, boolean needsProof) {
     List<LogDigest> deletedDigests = new ArrayList<>();
     return Steps.runForEach(
-        manifest.digests(),
-        1,
-        expected ->
-            checkDigest(
-                expected,
-                LogDigest.createEmpty(
-                    expected.groupId(), expected.previousIndex(), expected.previousTerm()), deletedDigests))
-        .thenCompose(unused -> needsProof && !deletedDigests.isEmpty() ? checkNodeIsRunning(manifest) : Steps.completeNow());
+            manifest.digests(),
+            1,
+            expected ->
+                checkDigest(
+                    expected,
+                    LogDigest.createEmpty(
+                        expected.groupId(), expected.previousIndex(), expected.previousTerm()),
+                    deletedDigests))
+        .thenCompose(
+            unused ->
+                needsProof && !deletedDigests.isEmpty()
+                    ? checkNodeIsRunning(manifest)
+                    : Steps.completeNow());
   }
 
   private CompletableFuture<Void> checkNodeIsRunning(Manifest manifest) {
-    return source.isAnyRunning(manifest.incarnations()).thenAccept(isRunning -> {
-      if (!isRunning) {
-        throw new BackupException(
-            ErrorCode.INVALID_REQUEST,
-            "The cluster may have been rolled back: since the manifest %s, retention has deleted its last entries, and the nodes %s have restarted or are unreachable. Keep this backup, and use another URL"
-                .formatted(manifest.id(), manifest.incarnations().stream().map(Manifest.Incarnation::nodeId).toList()));
-      }
-    });
+    return source
+        .isAnyRunning(manifest.incarnations())
+        .thenAccept(
+            isRunning -> {
+              if (!isRunning) {
+                throw new BackupException(
+                    ErrorCode.INVALID_REQUEST,
+                    "The cluster may have been rolled back: since the manifest %s, retention has deleted its last entries, and the nodes %s have restarted or are unreachable. Keep this backup, and use another URL"
+                        .formatted(
+                            manifest.id(),
+                            manifest.incarnations().stream()
+                                .map(Manifest.Incarnation::nodeId)
+                                .toList()));
+              }
+            });
   }
 
-  private CompletableFuture<Void> checkDigest(LogDigest expected, LogDigest actual, List<LogDigest> deletedDigests) {
+  private CompletableFuture<Void> checkDigest(
+      LogDigest expected, LogDigest actual, List<LogDigest> deletedDigests) {
     if (actual.lastIndex() == expected.lastIndex()) {
       return actual.equals(expected)
           ? Steps.completeNow()
@@ -117,9 +130,9 @@ record HistoryCheck(SourceCluster source, Cut cut) {
               return switch (page.status()) {
                 case READ -> checkDigest(expected, extended, deletedDigests);
                 case DELETED -> {
-deletedDigests.add(expected);
-yield Steps.completeNow();
-}
+                  deletedDigests.add(expected);
+                  yield Steps.completeNow();
+                }
                 case DIVERGED -> throw createRollbackFailure();
                 case UNAVAILABLE ->
                     throw group.upperIndex() < expected.lastIndex()

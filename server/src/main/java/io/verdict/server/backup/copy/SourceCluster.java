@@ -2,8 +2,6 @@ package io.verdict.server.backup.copy;
 
 import static java.util.Objects.requireNonNull;
 
-import io.verdict.server.backup.archive.Manifest.Incarnation;
-import java.util.Optional;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.log.GroupIds;
@@ -28,12 +26,14 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.BackupTiming;
+import io.verdict.server.backup.archive.Manifest.Incarnation;
 import io.verdict.server.backup.archive.Origin;
 import io.verdict.server.backup.call.BackupCalls;
 import io.verdict.server.backup.call.BackupException;
 import io.verdict.server.backup.call.Steps;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
@@ -127,8 +127,12 @@ public final class SourceCluster implements AutoCloseable {
   /** Reports whether one of {@code incarnations} still runs. */
   CompletableFuture<Boolean> isAnyRunning(List<Incarnation> incarnations) {
     BooleanSupplier isRunning =
-        () -> incarnations.stream().anyMatch(expected ->
-            findIncarnation(cluster.getConnection(expected.nodeId(), GroupIds.METADATA)).equals(Optional.of(expected)));
+        () ->
+            incarnations.stream()
+                .anyMatch(
+                    expected ->
+                        findIncarnation(cluster.getConnection(expected.nodeId(), GroupIds.METADATA))
+                            .equals(Optional.of(expected)));
     return waitUntil(isRunning).thenApply(unused -> isRunning.getAsBoolean());
   }
 

@@ -1,8 +1,5 @@
 package io.verdict.server.recovery.apply;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Iterables;
 import io.verdict.runtime.Disk;
 import io.verdict.server.identity.DirectoryIdentity;
 import io.verdict.server.identity.GenerationFile;
@@ -27,7 +24,8 @@ public final class PlanApplier {
     if (generationId == part.generation().id()) {
       return false;
     }
-    if (generationId != requireNonNull(Iterables.getLast(part.generation().ancestorIds()))) {
+    // An imported broker has an earlier ancestor than the other nodes.
+    if (!part.generation().ancestorIds().contains(generationId)) {
       throw new IOException(
           "Node %d has started generation %x of another plan, so this plan is obsolete"
               .formatted(identity.nodeId(), generationId));

@@ -31,15 +31,18 @@ import org.jspecify.annotations.Nullable;
 public final class InspectedCluster {
   private final SortedMap<Integer, NodeSummary> nodes = new TreeMap<>();
   private final Map<Integer, List<ReplicaSummary>> replicasByGroupId = new TreeMap<>();
+  private final SortedMap<Integer, NodeSummary> importedNodes = new TreeMap<>();
   private final List<Integer> excludedNodeIds;
   private final SurvivingMetadata metadata;
 
   /**
-   * Ignores the summaries of {@code excludedNodeIds}.
+   * Ignores the summaries of {@code excludedNodeIds}. The brokers of {@code importedNodeIds} have
+   * missed a recovery, so their replicas count for no group.
    *
    * @throws UnrecoverableException if the summaries allow no plan
    */
-  public InspectedCluster(List<NodeSummary> summaries, Set<Integer> excludedNodeIds)
+  public InspectedCluster(
+      List<NodeSummary> summaries, Set<Integer> excludedNodeIds, Set<Integer> importedNodeIds)
       throws UnrecoverableException {
     this.excludedNodeIds = List.copyOf(new TreeSet<>(excludedNodeIds));
     for (NodeSummary node : summaries) {
@@ -47,6 +50,15 @@ public final class InspectedCluster {
           && nodes.put(node.getNodeId(), node) != null) {
         throw new UnrecoverableException("Node %d was inspected twice".formatted(node.getNodeId()));
       }
+    }
+    for (int nodeId : importedNodeIds) {
+      NodeSummary node = nodes.remove(nodeId);
+      if (node == null) {
+        throw new UnrecoverableException(
+            "Node %d cannot be imported, because it is excluded or was not inspected"
+                .formatted(nodeId));
+      }
+      importedNodes.put(nodeId, node);
     }
     if (nodes.isEmpty()) {
       throw new UnrecoverableException("No node was inspected, or all are excluded");
@@ -58,6 +70,9 @@ public final class InspectedCluster {
             .computeIfAbsent(replica.groupId(), unused -> new ArrayList<>())
             .add(replica);
       }
+    }
+    for (NodeSummary node : importedNodes.values()) {
+      checkImportable(node);
     }
     for (int groupId = GroupIds.METADATA; groupId <= getFounding().shardCount(); groupId++) {
       if (getGroup(groupId).listSurvivors().isEmpty()) {
@@ -104,6 +119,17 @@ public final class InspectedCluster {
 
   List<NodeSummary> listNodes() {
     return List.copyOf(nodes.values());
+  }
+
+  List<NodeSummary> listImportedNodes() {
+    return List.copyOf(importedNodes.values());
+  }
+
+  /** Returns the nodes that need the plan, by id. */
+  List<NodeSummary> listNodesWithImported() {
+    SortedMap<Integer, NodeSummary> allNodes = new TreeMap<>(nodes);
+    allNodes.putAll(importedNodes);
+    return List.copyOf(allNodes.values());
   }
 
   @Nullable NodeSummary findNode(int nodeId) {
@@ -168,9 +194,28 @@ public final class InspectedCluster {
                       Collectors.mapping(NodeSummary::getNodeId, Collectors.toList())));
       throw new UnrecoverableException(
           ("The nodes are of different generations: %s. Complete the earlier recovery: apply its plan to the"
-                  + " nodes that missed it, and start them. Or exclude those nodes")
+                  + " nodes that missed it, and start them. Or exclude those nodes. If that recovery excluded a broker, --import-node serves its records")
               .formatted(nodeIdsByGeneration));
     }
+    checkNotOldCopy(node);
+  }
+
+  private void checkImportable(NodeSummary node) throws UnrecoverableException {
+    if (!getFounding().equals(node.identity().founding())
+        || !getGeneration().ancestorIds().contains(node.generation().id())) {
+      throw new UnrecoverableException(
+          "Node %d cannot be imported, because its data directory does not precede a recovery of this cluster"
+              .formatted(node.getNodeId()));
+    }
+    if (!node.replicas().stream().allMatch(replica -> GroupIds.isPartition(replica.groupId()))) {
+      throw new UnrecoverableException(
+          "Node %d cannot be imported, because it is a controller. Read its records with `verdict log dump`"
+              .formatted(node.getNodeId()));
+    }
+    checkNotOldCopy(node);
+  }
+
+  private void checkNotOldCopy(NodeSummary node) throws UnrecoverableException {
     for (NodeSummary witness : nodes.values()) {
       Evidence evidence =
           witness.positions().evidenceByDirectoryId().get(node.identity().directoryId());
@@ -203,6 +248,7 @@ public final class InspectedCluster {
       }
     }
     nodeIds.removeAll(nodes.keySet());
+    nodeIds.removeAll(importedNodes.keySet());
     excludedNodeIds.forEach(nodeIds::remove);
     if (!nodeIds.isEmpty()) {
       throw new UnrecoverableException(

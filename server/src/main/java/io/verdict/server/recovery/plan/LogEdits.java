@@ -66,6 +66,22 @@ final class LogEdits {
         new LogEdit.Create(groupId, voter.generation(), appendMembership(entries, voter, term)));
   }
 
+  /** Continues {@code replica} as the only voter of the unused {@code newGroupId}. */
+  void moveReplica(ReplicaSummary replica, int newGroupId, long term, List<LogEntry> entries) {
+    editsByNodeId.putAll(
+        replica.getNodeId(),
+        List.of(
+            new LogEdit.Move(replica.groupId(), drawGeneration(), newGroupId),
+            new LogEdit.Continue(
+                newGroupId,
+                replica.lastIndex(),
+                appendMembership(entries, replica.member(), term))));
+  }
+
+  void demoteReplica(ReplicaSummary replica) {
+    editsByNodeId.put(replica.getNodeId(), new LogEdit.Demote(replica.groupId(), drawGeneration()));
+  }
+
   static LogEntry createCommand(long term, byte[] payload) {
     return new LogEntry(term, LogEntry.Type.COMMAND, payload);
   }

@@ -194,19 +194,12 @@ final class PartitionPlanner {
             .filter(replica -> compacted.needsArchive(replica, survivor))
             .map(ReplicaSummary::getNodeId)
             .toList();
-    List<ControlEntry> entries =
-        new ArrayList<>(List.of(new ControlEntry.MarkRecovery(/* formerGroupId= */ 0)));
-    List<TransactionId> deferredIds = requireNonNull(survivor.partition()).deferredIds();
-    if (!deferredIds.isEmpty()) {
-      // Readers may have got a copy from the lost entries, so another one would be a duplicate.
-      entries.add(new ControlEntry.Markers(/* committed= */ List.of(), deferredIds));
-    }
     edits.continueGroup(
         group,
         survivor,
         survivor.lastIndex(),
         epoch,
-        createEntries(topic, epoch, entries),
+        createEntries(topic, epoch, listRecoveryEntries(survivor)),
         archivedNodeIds);
     recoveredGroups.add(
         new RecoveredGroup(
@@ -219,6 +212,60 @@ final class PartitionPlanner {
             compacted.isIncomplete(survivor),
             archivedNodeIds));
     return survivor.getNodeId();
+  }
+
+  private static List<ControlEntry> listRecoveryEntries(ReplicaSummary survivor) {
+    List<ControlEntry> entries =
+        new ArrayList<>(List.of(new ControlEntry.MarkRecovery(/* formerGroupId= */ 0)));
+    List<TransactionId> deferredIds = requireNonNull(survivor.partition()).deferredIds();
+    if (!deferredIds.isEmpty()) {
+      // Readers may have got a copy from the lost entries, so another one would be a duplicate.
+      entries.add(new ControlEntry.Markers(/* committed= */ List.of(), deferredIds));
+    }
+    return entries;
+  }
+
+  /**
+   * Each replica of an imported broker becomes a partition of a new topic. Its group has continued
+   * without it, and may have used its indexes and terms again, so the logs cannot be compared.
+   */
+  void importReplicas(UUID topicId) {
+    List<ReplicaSummary> replicas = new ArrayList<>();
+    int firstGroupId = metadata.getUnreservedGroupId();
+    for (NodeSummary node : cluster.listImportedNodes()) {
+      if (!isRegistered(node.getNodeId())) {
+        registerBroker(node);
+      }
+      for (ReplicaSummary replica : node.replicas()) {
+        firstGroupId = Math.max(firstGroupId, replica.groupId() + 1);
+        if (replica.lastIndex() > 0) {
+          replicas.add(replica);
+        } else {
+          edits.demoteReplica(replica);
+        }
+      }
+    }
+    if (replicas.isEmpty()) {
+      return;
+    }
+
+    TopicMetadata topic =
+        addRecoveredTopic(
+            topicId, IntStream.range(firstGroupId, firstGroupId + replicas.size()).toArray());
+    PartitionChanges changes = new PartitionChanges();
+    for (int index = 0; index < replicas.size(); index++) {
+      ReplicaSummary replica = replicas.get(index);
+      int groupId = firstGroupId + index;
+      int epoch = Math.toIntExact(replica.currentTerm() + 1);
+      int[] nodeIds = {replica.getNodeId()};
+      edits.moveReplica(
+          replica, groupId, epoch, createEntries(topic, epoch, listRecoveryEntries(replica)));
+      changes.setReplicas(groupId, nodeIds, nodeIds, List.of());
+      changes.setLeader(groupId, replica.getNodeId(), /* incarnationId= */ 0, epoch);
+      unknownPartitions.add(
+          new AffectedPartition(replica.groupId(), topic.name(), index, Ints.asList(nodeIds)));
+    }
+    draft.addChanges(changes.toChanges());
   }
 
   /** The gap keeps a consumer with the offset of a lost record from skipping a new one. */
@@ -301,19 +348,23 @@ final class PartitionPlanner {
                       GroupIds.isPartition(replica.groupId())
                           && !base.isDeleted(replica.groupId()));
       if (hasPartition && !isRegistered(node.getNodeId())) {
-        DirectoryIdentity identity = node.identity();
-        BrokerMetadata broker =
-            new BrokerMetadata(
-                identity.nodeId(),
-                identity.directoryId(),
-                requireNonNull(Iterables.getLast(identity.endPositions().keySet())),
-                node.location() == null ? UNKNOWN_ADDRESS : node.location().address(),
-                /* rack= */ null,
-                /* alive= */ false,
-                /* draining= */ false);
-        draft.addChanges(List.of(new SetBroker(broker)));
+        registerBroker(node);
       }
     }
+  }
+
+  private void registerBroker(NodeSummary node) {
+    DirectoryIdentity identity = node.identity();
+    BrokerMetadata broker =
+        new BrokerMetadata(
+            identity.nodeId(),
+            identity.directoryId(),
+            requireNonNull(Iterables.getLast(identity.endPositions().keySet())),
+            node.location() == null ? UNKNOWN_ADDRESS : node.location().address(),
+            /* rack= */ null,
+            /* alive= */ false,
+            /* draining= */ false);
+    draft.addChanges(List.of(new SetBroker(broker)));
   }
 
   private void adoptUnknownPartitions(UUID topicId) {
@@ -322,18 +373,20 @@ final class PartitionPlanner {
             .filter(group -> base.isUnknown(group.groupId()) && group.hasEntries())
             .mapToInt(GroupReplicas::groupId)
             .toArray();
-    if (groupIds.length == 0) {
-      return;
+    if (groupIds.length > 0) {
+      addRecoveredTopic(topicId, groupIds);
     }
+  }
+
+  private TopicMetadata addRecoveredTopic(UUID topicId, int[] groupIds) {
     int number = 1;
     while (metadata.getTopic(RECOVERED_TOPIC_PREFIX + number) != null) {
       number++;
     }
     Map<String, String> configs = Map.of("retention.ms", Long.toString(TopicConfig.UNLIMITED));
-    draft.addChanges(
-        List.of(
-            new SetTopic(
-                new TopicMetadata(topicId, RECOVERED_TOPIC_PREFIX + number, groupIds, configs))));
+    var topic = new TopicMetadata(topicId, RECOVERED_TOPIC_PREFIX + number, groupIds, configs);
+    draft.addChanges(List.of(new SetTopic(topic)));
+    return topic;
   }
 
   private void skipGroupIds() {

@@ -88,6 +88,9 @@ public final class RecoveryPlanner {
     }
     PartitionPlanner partitions = new PartitionPlanner(cluster, draft, edits, wallClockMillis);
     partitions.planPartitions(drawUuid());
+    if (!cluster.listImportedNodes().isEmpty()) {
+      partitions.importReplicas(drawUuid());
+    }
     continueMetadataLog();
     OutcomeSettler settler = cluster.createSettler();
     cluster.listLostShards().forEach(group -> continueShard(group, settler));
@@ -96,7 +99,7 @@ public final class RecoveryPlanner {
     UUID clusterId = cluster.getFounding().clusterId();
     Findings findings =
         new Findings(
-            cluster.listNodes().stream().map(NodeSummary::getNodeId).toList(),
+            cluster.listNodesWithImported().stream().map(NodeSummary::getNodeId).toList(),
             cluster.getExcludedNodeIds(),
             recoveredGroups,
             partitions.lostPartitions,
@@ -177,7 +180,7 @@ public final class RecoveryPlanner {
   private Map<Integer, StagedRecovery> createParts() {
     Generation generation = createGeneration();
     Map<Integer, StagedRecovery> parts = new TreeMap<>();
-    for (NodeSummary node : cluster.listNodes()) {
+    for (NodeSummary node : cluster.listNodesWithImported()) {
       parts.put(
           node.getNodeId(),
           new StagedRecovery(
@@ -205,7 +208,7 @@ public final class RecoveryPlanner {
   }
 
   private List<String> listDefects() {
-    return cluster.listNodes().stream()
+    return cluster.listNodesWithImported().stream()
         .flatMap(
             node ->
                 node.defects().stream()
