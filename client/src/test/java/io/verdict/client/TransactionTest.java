@@ -3,6 +3,7 @@ package io.verdict.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.BrokerMessage;
@@ -31,6 +32,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 @SuppressWarnings("FutureReturnValueIgnored")
 class TransactionTest extends SimulatedClientFixture {
@@ -158,6 +161,34 @@ class TransactionTest extends SimulatedClientFixture {
     assertThat(awaitResult(producer.commitTransactionAsync(beginWithValue(producer, "third"))))
         .isInstanceOf(Committed.class);
     assertThat(cluster.getCommittedValues(0)).containsExactly("third");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "short-stall-aborts-fresh-transactions: a queue counts on from its first sequence",
+      withExceptions = MultipleFailuresError.class)
+  void undelayedTransactionBehindAnExpiredWriteCommits() {
+    cluster.holdFilter = message -> message instanceof BrokerMessage.Write;
+    CompletableFuture<Outcome> delayedCommit =
+        producer.commitTransactionAsync(beginWithValue(producer, "delayed"));
+    runForMillis(1_800);
+    long minSequence = cluster.getRequests(BrokerMessage.Write.class).get(0).writeSequence() + 1_000;
+    CompletableFuture<Outcome> freshCommit =
+        producer.commitTransactionAsync(beginWithValue(producer, "fresh"));
+    runForMillis(10);
+
+    cluster.holdFilter = message -> false;
+    cluster.errorInjector =
+        message ->
+            message instanceof BrokerMessage.Write write && write.writeSequence() < minSequence
+                ? ErrorCode.SEQUENCE_EXPIRED
+                : ErrorCode.NONE;
+    cluster.deliverHeldRequests();
+
+    assertThat(awaitResult(delayedCommit)).isInstanceOf(Aborted.class);
+    Outcome freshOutcome = awaitResult(freshCommit);
+    assertThat(freshOutcome).isInstanceOfAny(Committed.class, Aborted.class);
+    assertAll(() -> assertThat(freshOutcome).isInstanceOf(Committed.class));
   }
 
   @Test
