@@ -172,7 +172,8 @@ class TransactionTest extends SimulatedClientFixture {
     CompletableFuture<Outcome> delayedCommit =
         producer.commitTransactionAsync(beginWithValue(producer, "delayed"));
     runForMillis(1_800);
-    long minSequence = cluster.getRequests(BrokerMessage.Write.class).get(0).writeSequence() + 1_000;
+    long minSequence =
+        cluster.getRequests(BrokerMessage.Write.class).get(0).writeSequence() + 1_000;
     CompletableFuture<Outcome> freshCommit =
         producer.commitTransactionAsync(beginWithValue(producer, "fresh"));
     runForMillis(10);

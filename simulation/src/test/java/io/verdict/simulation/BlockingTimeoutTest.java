@@ -3,7 +3,6 @@ package io.verdict.simulation;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
@@ -11,16 +10,19 @@ import io.verdict.client.Outcome;
 import io.verdict.client.Transaction;
 import io.verdict.client.Unknown;
 import io.verdict.client.VerdictProducer;
+import io.verdict.protocol.message.GatewayMessage.ClientRequest;
 import io.verdict.protocol.message.GatewayMessage.Forward;
+import io.verdict.protocol.message.GatewayMessage.RetriableWrite;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.server.partition.Partition;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** What happens to a transaction that readers cannot pass. Durations are simulated time. */
 class BlockingTimeoutTest {
@@ -99,12 +101,47 @@ class BlockingTimeoutTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "short-timeout-aborts-commit-early: a broker takes it for a retried attempt",
-      withExceptions = MultipleFailuresError.class)
   void stalledCommitWithAShortTimeoutBlocksOthersAndCommits() {
-    var actual = commitWithStalledWrite(8_000);
-    assertAll(() -> assertThat(actual).isInstanceOf(Committed.class));
+    assertThat(commitWithStalledWrite(8_000)).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void stalledSecondAttemptReleasesReadersAfterOneSecondToo() {
+    dropAuditWrites();
+    CompletableFuture<Outcome> stalled =
+        sharedProducer.commitRecordsAsync(
+            "stalled", List.of(createRecord("orders"), createRecord("audit")));
+    commitBehindStalledAttempt();
+    Partition partition = scenario.cluster.findLeader(groupId).findPartition(groupId);
+    long endOffset = partition.getLogEndOffset();
+
+    // The first attempt's write must arrive, or its producer does not learn of the abort.
+    int auditGroupId = getGroupId("audit");
+    scenario.simulation.setInterceptor(
+        (source, target, message) -> {
+          Message request =
+              message instanceof ClientRequest forwarded
+                  ? MessageCodec.INSTANCE.decode(forwarded.message())
+                  : message;
+          return request instanceof RetriableWrite write
+                  && write.voting().write().groupId() == auditGroupId
+                  && write.firstGroupId() == RetriableWrite.NOT_RETRIABLE
+              ? SimulatedNetwork.Interceptor.DROP
+              : 0;
+        });
+    scenario.waitUntil(ofSeconds(2), () -> partition.getLogEndOffset() > endOffset);
+    commitBehindStalledAttempt();
+    scenario.simulation.setInterceptor((source, target, message) -> 0);
+
+    assertThat(((Committed) awaitResult(stalled)).attemptCount()).isEqualTo(3);
+  }
+
+  private void commitBehindStalledAttempt() {
+    long offset = commitRecord(sharedProducer);
+    for (int count = 0; count < 20; count++) {
+      commitRecord(otherProducer);
+    }
+    scenario.waitUntil(ofMillis(200), () -> getLastStableOffset() > offset + 20);
   }
 
   @Test

@@ -77,6 +77,7 @@ class BrokerFailoverTest {
           }
           return message instanceof ClientRequest request
                   && MessageCodec.INSTANCE.decode(request.message()) instanceof RetriableWrite write
+                  && write.firstGroupId() != RetriableWrite.NOT_RETRIABLE
               ? writeInterceptor.applyAsLong(write.voting().write().groupId())
               : 0;
         });

@@ -135,14 +135,15 @@ public sealed interface GatewayMessage extends Message {
       implements GatewayMessage {}
 
   /**
-   * A voting write of an attempt that its producer repeats after an abort, so the shard may abort
-   * it when a broker fails. Wire version 4.
+   * A voting write of an attempt that its producer repeats after an abort, so a partition may abort
+   * it when it blocks readers, and the shard when a broker fails. Wire version 4. Clients below
+   * wire version 5 use it only for a first attempt.
    *
    * @param firstGroupId the partition of part 0, whose commit request names the other partitions
    */
   @Tag(16)
   record RetriableWrite(VotingWrite voting, int firstGroupId) implements GatewayMessage {
-    /** In place of a {@code firstGroupId}: the attempt is not retriable. */
+    /** In place of a {@code firstGroupId}: the shard must not abort the attempt. */
     public static final int NOT_RETRIABLE = 0;
   }
 

@@ -4,7 +4,6 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.trace.Tracer;
-import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.batch.RecordBatches;
 import io.verdict.server.partition.compaction.PartitionCleaner;
@@ -392,7 +391,7 @@ public final class PartitionLeader {
   private ErrorCode getAppendError(WriteRequest request) {
     if (request.kind().isTransactional()) {
       PartitionTransaction transaction = state.findTransaction(request.transactionId());
-      if (transaction != null && transaction.sizeBytes > Limits.MAX_TRANSACTION_BYTES) {
+      if (transaction != null && transaction.exceedsSizeLimit()) {
         return ErrorCode.LIMIT_EXCEEDED;
       }
       if (transaction == null

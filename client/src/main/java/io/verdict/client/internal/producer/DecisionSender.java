@@ -66,15 +66,20 @@ final class DecisionSender {
     if (encodedCommit.length > CommitPart.MAX_REQUEST_BYTES || !transaction.markCommitSent()) {
       return;
     }
-    // Only a first attempt may be withdrawn, so that a call cannot starve.
-    boolean isRetriable =
-        transaction.getCommitCall() instanceof KeyedCommitCall call
-            && call.getAttemptCount() == 1
-            && view.getMetadata().getClusterVersion() >= Versions.V4;
-    int firstGroupId = isRetriable ? writes.get(0).groupId : RetriableWrite.NOT_RETRIABLE;
+    boolean isRetriable = false;
+    int firstGroupId = RetriableWrite.NOT_RETRIABLE;
+    if (transaction.getCommitCall() instanceof KeyedCommitCall call
+        && view.getMetadata().getClusterVersion() >= Versions.V4) {
+      isRetriable = true;
+      // Only a first attempt may be withdrawn, so that a call cannot starve.
+      if (call.getAttemptCount() == 1) {
+        firstGroupId = writes.get(0).groupId;
+      }
+    }
     for (int index = 0; index < writes.size(); index++) {
       byte[] request = index == 0 ? encodedCommit : NO_REQUEST;
       writes.get(index).commitPart = new CommitPart(index, writes.size(), request);
+      writes.get(index).isRetriable = isRetriable;
       writes.get(index).firstGroupId = firstGroupId;
     }
     progress.votingWrites = writes;

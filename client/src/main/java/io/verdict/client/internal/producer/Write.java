@@ -26,7 +26,9 @@ final class Write {
   /** Not null if the acknowledgement is a vote, and arrives with the shard's answer. */
   @Nullable CommitPart commitPart;
 
-  /** See {@link RetriableWrite}. */
+  /** Whether a voting write is sent as a {@link RetriableWrite}, with {@link #firstGroupId}. */
+  boolean isRetriable;
+
   int firstGroupId = RetriableWrite.NOT_RETRIABLE;
 
   /** Null once the write is acknowledged or abandoned. */

@@ -286,10 +286,7 @@ final class WriteSender {
       Message request = message;
       if (write.commitPart != null) {
         var voting = new VotingWrite(message, write.commitPart, view.getReturnAddress());
-        request =
-            write.firstGroupId == RetriableWrite.NOT_RETRIABLE
-                ? voting
-                : new RetriableWrite(voting, write.firstGroupId);
+        request = write.isRetriable ? new RetriableWrite(voting, write.firstGroupId) : voting;
       }
       if (connection == null) {
         view.sendToLeader(groupId, request);

@@ -98,7 +98,7 @@ final class BlockerSelector {
       boolean precedesEndedWrite =
           !holdAllLaterWrites(transactions, state.sequences.getState(producerId));
       // A leader change alone must not abort a transaction that its application holds open.
-      boolean isInheritedAttempt = !mayDefer(first) && first.isCommitAttempt();
+      boolean isInheritedAttempt = !mayDefer(first) && first.isCommitAttempt;
       Obstacle obstacle = null;
       if (!areEligible(transactions)) {
         followsExemptBlocker = true;
@@ -119,7 +119,7 @@ final class BlockerSelector {
         for (PartitionTransaction transaction : transactions) {
           // Retries would amplify the overload that has exhausted a limit.
           if (isBlocker(transaction, blockedOffset, maxPlacementNanos)
-              && (obstacle == Obstacle.ORDER || !transaction.isCommitAttempt())) {
+              && (obstacle == Obstacle.ORDER || !transaction.isCommitAttempt)) {
             selected.put(transaction, obstacle);
           }
         }

@@ -48,7 +48,7 @@ final class BlockingTimeouts {
       if (nowNanos >= deadlineNanos
           && nowNanos < blocker.deadlineNanos
           && !context.monitor().mayBeWaitingForShard(blocker)
-          && (!blocker.isCommitAttempt() || context.deferrals().acquireDeferrals(1))) {
+          && (!blocker.isCommitAttempt || context.deferrals().acquireDeferrals(1))) {
         context.deferrals().recordEvent(DeferralEvent.BLOCKING_TIMEOUT);
         // The monitor repeats the request for an expired transaction.
         blocker.deadlineNanos = nowNanos;
@@ -67,7 +67,7 @@ final class BlockingTimeouts {
     if (obstacle == Obstacle.LIMIT) {
       return timeoutNanos;
     }
-    if (blocker.isCommitAttempt()) {
+    if (blocker.isCommitAttempt) {
       // It waits for a failover at most, and its call retries it.
       timeoutNanos = Math.min(timeoutNanos, timing.getHoldTimeoutNanos());
     }

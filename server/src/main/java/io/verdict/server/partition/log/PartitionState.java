@@ -253,7 +253,7 @@ public final class PartitionState {
     if (transaction != null) {
       transaction.addBatch(baseOffset);
       transaction.skippedSequenceCount += skippedCount;
-      transaction.sizeBytes += write.getBatchSize();
+      transaction.addBatchSize(write.getBatchSize(), write.getRecordCount());
       if (transaction.status == Status.ABORTED || transaction.isDeferred()) {
         abortedBatches.addBatch(baseOffset);
       }
@@ -264,7 +264,7 @@ public final class PartitionState {
     transaction = new PartitionTransaction(id, isNative, new long[] {baseOffset}, nowNanos);
     transaction.hasNativeOffsets = write.getKind() == WriteKind.KEYED_NATIVE;
     transaction.applyTimeout(write.getTimeoutMillis(), nowNanos);
-    transaction.sizeBytes = write.getBatchSize();
+    transaction.addBatchSize(write.getBatchSize(), write.getRecordCount());
     transaction.firstSequence = write.getSequence() - skippedCount;
     transaction.skippedSequenceCount = skippedCount;
     unmarkedTransactions.addTransaction(transaction);

@@ -1,7 +1,9 @@
 package io.verdict.server.partition.log;
 
 import io.verdict.protocol.timing.PromiseLimits;
+import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.partition.batch.RecordBatches;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +12,12 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionTransaction {
   public static final long UNKNOWN_SEQUENCE = -1;
   static final int UNKNOWN_TIMEOUT = -1;
+
+  /** The largest varints of a record's length, timestamp and offset, and its attributes. */
+  private static final int MAX_RECORD_FRAMING_BYTES = 5 + 10 + 5 + 1;
+
+  /** The lengths of an absent key and value, and a header count of 0. */
+  private static final int MIN_RECORD_BODY_BYTES = 3;
 
   public final TransactionId id;
 
@@ -28,11 +36,17 @@ public final class PartitionTransaction {
   /** The size of the batches applied since then. */
   public long sizeBytes;
 
+  /** What those batches count towards the limit on a transaction's size. */
+  private long countedBytes;
+
   /** Whether it has committed. Its status stays OPEN while its offsets may still change. */
   public boolean isCommitKnown;
 
   /** Whether this replica has voted for its commit, so that no application holds it open. */
   public boolean hasVoted;
+
+  /** Whether that vote is for an attempt of commitRecords, which is repeated after an abort. */
+  public boolean isCommitAttempt;
 
   /** The leader epoch in which the first batch got its offsets, or -1 if that is unknown. */
   public long placementEpoch = -1;
@@ -155,10 +169,26 @@ public final class PartitionTransaction {
     baseOffsets[batchCount++] = baseOffset;
   }
 
-  /** Returns whether it is committing and ends with that call, as attempts of commitRecords do. */
-  public boolean isCommitAttempt() {
-    return hasVoted
-        && TimeUnit.MILLISECONDS.toNanos(loggedTimeoutMillis) < PromiseLimits.COMMIT_NANOS;
+  /**
+   * Counts an applied batch. A native client limits the records' bodies, so this counts a lower
+   * bound of those, and never refuses a transaction that the client has admitted.
+   */
+  void addBatchSize(int batchBytes, int recordCount) {
+    sizeBytes += batchBytes;
+    long framingBytes = RecordBatches.RECORDS + (long) recordCount * MAX_RECORD_FRAMING_BYTES;
+    countedBytes +=
+        isNative
+            ? Math.max(batchBytes - framingBytes, (long) recordCount * MIN_RECORD_BODY_BYTES)
+            : batchBytes;
+  }
+
+  public boolean exceedsSizeLimit() {
+    return countedBytes > Limits.MAX_TRANSACTION_BYTES;
+  }
+
+  /** Returns whether it ends within a commit call's duration, as attempts of commitRecords do. */
+  public boolean hasShortTimeout() {
+    return TimeUnit.MILLISECONDS.toNanos(loggedTimeoutMillis) < PromiseLimits.COMMIT_NANOS;
   }
 
   public boolean hasKnownTimeout() {

@@ -12,6 +12,7 @@ import io.verdict.protocol.message.GatewayMessage.WriteVote;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.PromiseLimits;
 import io.verdict.protocol.timing.Timing;
 import io.verdict.protocol.timing.TransactionTiming;
@@ -129,11 +130,14 @@ public final class VoteSender implements ClusterView.Listener {
     MessageDispatcher dispatcher = context.dispatcher();
     dispatcher.register(
         VotingWrite.class,
-        (connection, request) -> dispatchWrite(connection, request, RetriableWrite.NOT_RETRIABLE));
+        (connection, request) ->
+            dispatchWrite(
+                connection, request, /* isRetriable= */ false, RetriableWrite.NOT_RETRIABLE));
     dispatcher.register(
         RetriableWrite.class,
         (connection, request) ->
-            dispatchWrite(connection, request.voting(), request.firstGroupId()));
+            dispatchWrite(
+                connection, request.voting(), /* isRetriable= */ true, request.firstGroupId()));
     context.cluster().addListener(this);
     context
         .loop()
@@ -142,7 +146,8 @@ public final class VoteSender implements ClusterView.Listener {
   }
 
   /** The dispatcher authorizes the nested write. */
-  private void dispatchWrite(Connection connection, VotingWrite request, int firstGroupId) {
+  private void dispatchWrite(
+      Connection connection, VotingWrite request, boolean isRetriable, int firstGroupId) {
     var voting =
         new VotingConnection(
             this,
@@ -150,6 +155,7 @@ public final class VoteSender implements ClusterView.Listener {
             request.write().transactionId(),
             request.part(),
             request.returnAddress(),
+            isRetriable,
             firstGroupId);
     context.dispatcher().onMessage(voting, request.write());
   }
@@ -170,7 +176,7 @@ public final class VoteSender implements ClusterView.Listener {
     }
   }
 
-  private void castVote(int groupId, WriteVote vote) {
+  private void castVote(int groupId, WriteVote vote, boolean isRetriable) {
     if (budget.getAvailableBytes() <= 0 && !sentVotes.isEmpty()) {
       budget.releaseBytes(sentVotes.removeFirst().getSizeBytes());
     }
@@ -183,7 +189,15 @@ public final class VoteSender implements ClusterView.Listener {
     sendVote(sent);
     if (transaction != null) {
       transaction.hasVoted = true;
+      transaction.isCommitAttempt =
+          isRetriable || (!marksEveryAttempt(vote) && transaction.hasShortTimeout());
     }
+  }
+
+  /** Returns whether the vote's producer sends every attempt as a {@link RetriableWrite}. */
+  private boolean marksEveryAttempt(WriteVote vote) {
+    return vote.wireVersion() >= Versions.V5
+        && context.cluster().getMetadata().getClusterVersion() >= Versions.V4;
   }
 
   private void sendVote(SentVote sent) {
@@ -240,6 +254,7 @@ public final class VoteSender implements ClusterView.Listener {
       TransactionId transactionId,
       CommitPart part,
       ReturnAddress returnAddress,
+      boolean isRetriable,
       int firstGroupId)
       implements Connection {
     @Override
@@ -256,8 +271,8 @@ public final class VoteSender implements ClusterView.Listener {
                 peer.principal(),
                 peer.wireVersion(),
                 response.groupId(),
-                firstGroupId));
-
+                firstGroupId),
+            isRetriable);
       } else {
         producer.send(message);
       }
