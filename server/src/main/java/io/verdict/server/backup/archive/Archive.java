@@ -155,27 +155,58 @@ public record Archive(ObjectStore store) {
   }
 
   /**
-   * Returns whether the store has the manifests up to {@code last} in three directories: the first,
-   * whose objects a lifecycle rule deletes first, the last, and one that {@code randomBits} select.
+   * Returns whether the store has the manifests up to {@code last} in two directories: the first,
+   * whose objects a lifecycle rule deletes first, and the last.
    */
-  public boolean hasSampledManifests(PointId last, long randomBits) throws IOException {
-    long lastDirectory = last.number() / MANIFESTS_PER_DIRECTORY;
-    for (long directoryNumber :
-        ImmutableSet.of(0L, Math.floorMod(randomBits, lastDirectory + 1), lastDirectory)) {
-      long firstNumber = directoryNumber * MANIFESTS_PER_DIRECTORY;
-      String directory = getDirectory(last.withNumber(firstNumber));
-      Set<String> paths =
-          store.listDirectory(directory).stream()
-              .map(name -> directory + "/" + name)
-              .collect(Collectors.toSet());
-      if (!LongStream.rangeClosed(
-              Math.max(1, firstNumber),
-              Math.min(last.number(), firstNumber + MANIFESTS_PER_DIRECTORY - 1))
-          .allMatch(number -> paths.contains(getManifestPath(last.withNumber(number))))) {
+  public boolean hasSampledManifests(PointId last) throws IOException {
+    for (long directoryNumber : ImmutableSet.of(0L, countDirectories(last) - 1)) {
+      Set<String> paths = listPaths(last, directoryNumber);
+      if (!listPointIds(last, directoryNumber).stream()
+          .allMatch(id -> paths.contains(getManifestPath(id)))) {
         return false;
       }
     }
     return true;
+  }
+
+  /**
+   * Returns whether one directory has intact manifests up to {@code last}, and every object that
+   * they name. It reads each manifest, since failed rounds leave objects that none names.
+   */
+  public boolean hasAllObjects(PointId last, long directoryNumber) throws IOException {
+    Set<String> paths = listPaths(last, directoryNumber);
+    try {
+      for (PointId id : listPointIds(last, directoryNumber)) {
+        if (!readManifest(id).objects().stream()
+            .allMatch(object -> paths.contains(getDataPath(id, object.id())))) {
+          return false;
+        }
+      }
+      return true;
+    } catch (ArchiveException damage) {
+      return false;
+    }
+  }
+
+  /** Returns the number of directories of the chain that ends with {@code last}. */
+  public static long countDirectories(PointId last) {
+    return last.number() / MANIFESTS_PER_DIRECTORY + 1;
+  }
+
+  private Set<String> listPaths(PointId last, long directoryNumber) throws IOException {
+    String directory = getDirectory(last.withNumber(directoryNumber * MANIFESTS_PER_DIRECTORY));
+    return store.listDirectory(directory).stream()
+        .map(name -> directory + "/" + name)
+        .collect(Collectors.toSet());
+  }
+
+  private static List<PointId> listPointIds(PointId last, long directoryNumber) {
+    long firstNumber = directoryNumber * MANIFESTS_PER_DIRECTORY;
+    return LongStream.rangeClosed(
+            Math.max(1, firstNumber),
+            Math.min(last.number(), firstNumber + MANIFESTS_PER_DIRECTORY - 1))
+        .mapToObj(last::withNumber)
+        .toList();
   }
 
   /** Makes every archiver continue in a later chain. */

@@ -45,6 +45,7 @@ public final class Archiver {
   private @Nullable ChainWriter nextWriter;
   private CompletableFuture<Void> nextChainCopy = Steps.completeNow();
   private CompletableFuture<?> deletion = Steps.completeNow();
+  private final ChainScrubber scrubber;
   private long nextSurveyNanos = Long.MIN_VALUE;
   private long progressNanos;
   private long backupId;
@@ -88,6 +89,7 @@ public final class Archiver {
     this.archive = archive;
     this.backlogBytesPerSecond = backlogBytesPerSecond;
     this.listener = listener;
+    scrubber = new ChainScrubber(archive, listener::onFailure);
   }
 
   /** Adds one restore point. It fails once it has made no progress for {@code stallTimeout}. */
@@ -205,6 +207,9 @@ public final class Archiver {
                 nextWriter = null;
               } else if (nextChainCopy.isDone()) {
                 startNextChain(createWriter(survey.nextChain()));
+              }
+              if (!maxPointAge.isZero()) {
+                scrubber.checkNextDirectory(survey.currentChain(), randomBits);
               }
               if (retention != null && deletion.isDone()) {
                 deleteExpiredChains();

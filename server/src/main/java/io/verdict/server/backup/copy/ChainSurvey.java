@@ -36,7 +36,7 @@ record ChainSurvey(long backupId, int currentChain, int nextChain) {
     // The current chain is one of the last two.
     for (int chain : chains.subList(Math.max(0, chains.size() - 2), chains.size())) {
       if (chain > lastDamagedChain
-          && (unreadableChains.contains(chain) || hasGap(archive, chain, randomBits))) {
+          && (unreadableChains.contains(chain) || hasGap(archive, chain))) {
         archive.markDamaged(chain);
         lastDamagedChain = chain;
       }
@@ -67,9 +67,9 @@ record ChainSurvey(long backupId, int currentChain, int nextChain) {
         backupId, currentChain, oldestNeededChain == currentChain ? currentChain + 1 : 0);
   }
 
-  private static boolean hasGap(Archive archive, int chain, long randomBits) throws IOException {
+  private static boolean hasGap(Archive archive, int chain) throws IOException {
     Manifest last = archive.findLastManifest(chain);
-    return last != null && !archive.hasSampledManifests(last.id(), randomBits);
+    return last != null && !archive.hasSampledManifests(last.id());
   }
 
   /** No log time runs faster than real time, but that of a cut is the time of the last entry. */
