@@ -44,6 +44,8 @@ final class CacheBudget {
     while (totalBytes > budgetBytes && !writtenChunks.isEmpty()) {
       evictOldestChunk();
     }
+    // The unapplied entries of a backlog have no use for the pages that they have displaced.
+    pagePool.trimPages(budgetBytes + budgetBytes / 8 - totalBytes);
   }
 
   void removeBytes(long heapBytes) {

@@ -17,6 +17,13 @@ final class PagePool {
     return freePages.isEmpty() ? new byte[PAGE_BYTES] : freePages.removeLast();
   }
 
+  /** Drops the free pages beyond {@code maxBytes}, which may be negative. */
+  void trimPages(long maxBytes) {
+    while (!freePages.isEmpty() && (long) freePages.size() * PAGE_BYTES > maxBytes) {
+      freePages.removeLast();
+    }
+  }
+
   void releasePage(byte[] page) {
     if (freePages.size() < maxFreeCount) {
       freePages.addLast(page);
