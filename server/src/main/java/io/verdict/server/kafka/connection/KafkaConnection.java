@@ -38,6 +38,9 @@ public final class KafkaConnection {
   /** Lower, because decoding other requests takes many times their size. */
   private static final int MAX_CONTROL_REQUEST_BYTES = 4 << 20;
 
+  /** A request whose elements take at most this much is decoded whatever the node's budget. */
+  private static final int GUARANTEED_DECODED_BYTES = 4 << 10;
+
   private static final int MAX_PIPELINED_REQUESTS = 32;
   private static final int MAX_PIPELINED_BYTES = 8 << 20;
 
@@ -236,7 +239,7 @@ public final class KafkaConnection {
   /** Closes the connection after a handler has failed, whose request will never complete. */
   void abandonRequests() {
     close();
-    activeRequests.forEach(request -> requestBudget.releaseBytes(request.getSizeBytes()));
+    activeRequests.forEach(request -> requestBudget.releaseBytes(request.getChargedBytes()));
     activeRequests.clear();
   }
 
@@ -293,7 +296,7 @@ public final class KafkaConnection {
       HandlerFailures.rethrowIfFatal(e);
       // The generated parsers report malformed input with many unchecked exception types.
       if (request == null || activeRequests.removeLastOccurrence(request)) {
-        requestBudget.releaseBytes(sizeBytes);
+        requestBudget.releaseBytes(request == null ? sizeBytes : request.getChargedBytes());
       }
       closeAfterError("Invalid request", e);
     } finally {
@@ -334,6 +337,10 @@ public final class KafkaConnection {
         request.completeRequest();
         return;
       }
+      if (apiKey != ApiKeys.FETCH) {
+        // A fetch's session holds its partitions instead.
+        chargeDecodedBytes(request, reader.estimateDecodedBytes());
+      }
       Errors denial = createGuard().checkRequest(apiKey, data);
       if (denial == Errors.NONE) {
         throttle.startRequest(request, data, () -> api.handler().handleRequest(request, data));
@@ -348,10 +355,20 @@ public final class KafkaConnection {
     }
   }
 
+  private void chargeDecodedBytes(KafkaRequest request, int byteCount) {
+    if (byteCount > GUARANTEED_DECODED_BYTES && !loop.node.requestBudget.fitsHardLimit(byteCount)) {
+      throw new InvalidRequestException(
+          "A request that decodes to %d bytes exceeds the memory for requests"
+              .formatted(byteCount));
+    }
+    request.setDecodedBytes(byteCount);
+    requestBudget.reserveBytes(byteCount);
+  }
+
   private void sendResponses() {
     while (!activeRequests.isEmpty() && activeRequests.getFirst().isComplete()) {
       KafkaRequest request = activeRequests.removeFirst();
-      requestBudget.releaseBytes(request.getSizeBytes());
+      requestBudget.releaseBytes(request.getChargedBytes());
       hasRecentActivity = true;
       ByteBuffer response = request.getResponse();
       if (response != null && !isClosed) {

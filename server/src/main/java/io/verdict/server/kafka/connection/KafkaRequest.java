@@ -38,6 +38,7 @@ public final class KafkaRequest {
   private final RequestHeader header;
   private ProduceWindow.@Nullable Ticket ticket;
   private boolean expectsResponse = true;
+  private int decodedBytes;
   private boolean isComplete;
   private @Nullable ByteBuffer response;
   private Consumer<ApiMessage> responseEditor = data -> {};
@@ -104,6 +105,15 @@ public final class KafkaRequest {
 
   public int getSizeBytes() {
     return sizeBytes;
+  }
+
+  /** Returns what this request holds of the budget for requests. */
+  int getChargedBytes() {
+    return sizeBytes + decodedBytes;
+  }
+
+  void setDecodedBytes(int decodedBytes) {
+    this.decodedBytes = decodedBytes;
   }
 
   public RequestHeader getHeader() {

@@ -61,6 +61,9 @@ public final class RequestReader extends ByteBufferAccessor {
   /** Kafka's coordinator copies the table of a member's protocols, which takes cubic time. */
   private static final int MAX_PROTOCOL_COUNT = 100;
 
+  /** The objects of one element in a request and in its response. */
+  private static final int ELEMENT_HEAP_BYTES = 128;
+
   /** An array that a structure of type {@code S} keeps in a hash table. */
   private record HashedArray<S, E extends ImplicitLinkedHashCollection.Element>(
       Function<S, ImplicitLinkedHashCollection<E>> getTable,
@@ -194,6 +197,11 @@ public final class RequestReader extends ByteBufferAccessor {
         yield body;
       }
     };
+  }
+
+  /** Returns the heap of the elements that have been read, which can far exceed their frame. */
+  int estimateDecodedBytes() {
+    return Math.toIntExact(elementCount * ELEMENT_HEAP_BYTES);
   }
 
   private CreatableTopic readCreatableTopic(short version) {

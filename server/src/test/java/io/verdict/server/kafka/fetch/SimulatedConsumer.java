@@ -23,6 +23,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -123,6 +124,11 @@ final class SimulatedConsumer implements KafkaTransport {
     fixture.nodeLoop.execute(() -> connection.receiveRequest(request.serializeWithHeader(header)));
     assertThat(AbstractResponse.parseResponse(fixture.awaitResult(response), header).errorCounts())
         .containsOnlyKeys(Errors.NONE);
+  }
+
+  void sendRequest(AbstractRequest request) {
+    RequestHeader header = new RequestHeader(request.apiKey(), request.version(), clientId, 4);
+    fixture.nodeLoop.execute(() -> connection.receiveRequest(request.serializeWithHeader(header)));
   }
 
   void closeConnection() {
