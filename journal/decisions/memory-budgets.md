@@ -130,7 +130,7 @@ The joining members of classic groups had a limit per coordinator that was outsi
 - The key store's write buffer takes 11 MB per shard, and 22 MB on a stalled disk, whatever the heap. Pending opens (20,000 per shard) and descriptions (1,000) keep their counts.
 - A relay's return paths are bounded per connection, and not per node.
 - A running checkpoint keeps the unapplied entries that it has captured. G1 rounds each large array up to whole regions, which no budget counts.
-- A Kafka request counts as its frame, although its decoded form can be several times larger.
+- A Fetch request that waits for a quota counts as its frame, although its decoded form can be several times larger.
 - A search for a deferred write holds the batch that it finds, which its `LocateWrite` is not charged for.
 - The replicas themselves and the metadata have only the count limits of `docs/limits.md`.
 - A move [checks](../bugs/resources/drain-exhausts-heap-of-remaining-brokers.md) the offsets and the sequences separately, and open transactions not at all.

@@ -10,4 +10,5 @@
 - **Cost:** none.
 - **Margin:** the same load then passed, but full collections still left up to 331 of 384 MiB. Four dumps had 254 to 272 MiB live, and G1 wasted 22 to 31 MiB more on large arrays.
   Outside the budgets were the running checkpoint's entries (up to 25 MiB), the cache with its free pages (up to 66 MiB), and once 83 MiB of the undo log that only `fault.injection.enable` keeps.
+  The free pages, up to 19 MiB, are now dropped while the entries exceed the cache's budget (`CacheBudgetTest`).
 - **Test:** `ThreadWorkerFactoryTest.releasesTheLastTaskOfAnIdleWorker`.
