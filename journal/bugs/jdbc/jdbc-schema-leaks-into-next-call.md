@@ -9,5 +9,5 @@
 - **Cost:** two more round trips for each call, and no reuse of server-side prepared statements. With another database, a new connection for each call.
   `JdbcBenchmark` with 16 threads, two nodes and PostgreSQL on 3 cores of a busy machine gave 820, 1,195, 1,218 and 1,499 checkouts/s before all fixes of this release's `verdict-jdbc`,
   and 743, 824, 1,027 and 764 with them, in alternating runs of 6 s. A reset that keeps the prepared statements was not tried.
-- **Limit:** a custom setting that a wrapping data source applies with `SET` is not restored, because `pg_settings` does not list it.
+- **Follow-up:** the reset first [dropped custom parameters](reset-drops-custom-parameter.md).
 - **Test:** `JdbcCommitterIT.passesNoConnectionStateToTheNextCall`.

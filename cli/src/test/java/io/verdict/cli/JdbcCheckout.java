@@ -118,6 +118,11 @@ final class JdbcCheckout implements AutoCloseable {
     admin.close();
   }
 
+  /** Has no hooks. Only with the driver's own data source does a committer reuse connections. */
+  JdbcCommitter<String, String> openDirectCommitter(XADataSource source) {
+    return JdbcCommitter.open(producer, admin, source, 8, alerts::add);
+  }
+
   private JdbcCommitter<String, String> openCommitter(boolean hidesProduct) {
     XADataSource source = addHooks(XADataSource.class, dataSource, hidesProduct);
     // Both resolvers see the same branches, so one's alerts suffice.

@@ -15,6 +15,8 @@ import io.verdict.client.Outcome;
 import io.verdict.client.Unknown;
 import io.verdict.client.VerdictException;
 import io.verdict.jdbc.BranchAlert;
+import io.verdict.jdbc.DatabaseWork;
+import io.verdict.jdbc.JdbcCommitter;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.TransactionHandle;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import javax.sql.XAConnection;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -51,6 +54,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.xa.PGXADataSource;
 
 /** After each test, the rows of PostgreSQL must equal the records, with one for each key. */
 @EnabledIfEnvironmentVariable(named = PostgresqlServer.DIRECTORY_VARIABLE, matches = ".+")
@@ -203,7 +207,49 @@ class JdbcCommitterIT {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void passesNoConnectionStateToTheNextCall(boolean isGeneric) throws SQLException {
-    var committer = isGeneric ? checkout.genericCommitter : checkout.committer;
+    if (isGeneric) {
+      checkConnectionStates(checkout.genericCommitter, 3);
+    } else {
+      try (var committer = checkout.openDirectCommitter(checkout.dataSource)) {
+        checkConnectionStates(committer, 1);
+      }
+    }
+  }
+
+  @Test
+  void keepsACustomParameterThatTheDataSourceSets() throws SQLException {
+    PGXADataSource source =
+        new PGXADataSource() {
+          @Override
+          public XAConnection getXAConnection() throws SQLException {
+            XAConnection xaConnection = super.getXAConnection();
+            try (Connection connection = xaConnection.getConnection()) {
+              runSql(connection, "SET shop.tenant = 'acme'");
+            }
+            return xaConnection;
+          }
+        };
+    source.setUrl(database.getUrl());
+    List<String> tenants = new ArrayList<>();
+
+    try (var committer = checkout.openDirectCommitter(source)) {
+      for (int index = 0; index < 2; index++) {
+        Outcome outcome =
+            committer.commitWork(
+                "custom-" + index,
+                connection -> {
+                  tenants.add(runSql(connection, "SELECT current_setting('shop.tenant')"));
+                  return List.of();
+                });
+        assertThat(outcome).isInstanceOf(Committed.class);
+      }
+    }
+
+    assertThat(tenants).containsExactly("acme", "acme");
+  }
+
+  private static void checkConnectionStates(
+      JdbcCommitter<String, String> committer, int expectedConnectionCount) throws SQLException {
     List<String> states = new ArrayList<>();
     List<String> processIds = new ArrayList<>();
     for (int index = 0; index < 3; index++) {
@@ -223,19 +269,23 @@ class JdbcCommitterIT {
     }
 
     assertThat(states).containsOnly(states.get(0));
-    assertThat(Set.copyOf(processIds)).hasSize(isGeneric ? 3 : 1);
+    assertThat(Set.copyOf(processIds)).hasSize(expectedConnectionCount);
   }
 
   @Test
   void leavesADatabaseThatIsReadOnly() throws Exception {
     try (PostgresqlServer standby = database.createStandby()) {
       standby.startServer();
-      try (var instance = openCheckout(standby.getUrl())) {
-        assertThatThrownBy(() -> instance.placeOrder("demoted")).hasMessageContaining("read-only");
+      try (var instance = openCheckout(standby.getUrl());
+          var committer = instance.openDirectCommitter(instance.dataSource)) {
+        DatabaseWork<String, String> work =
+            connection -> JdbcCheckout.insertOrder(connection, "demoted");
+        assertThatThrownBy(() -> committer.commitWork("demoted", work))
+            .hasMessageContaining("read-only");
 
         instance.dataSource.setUrl(database.getUrl());
 
-        assertThat(instance.placeOrder("demoted")).isInstanceOf(Committed.class);
+        assertThat(committer.commitWork("demoted", work)).isInstanceOf(Committed.class);
       }
     }
   }

@@ -26,11 +26,14 @@ final class XaSession implements AutoCloseable {
   private final XAConnection xaConnection;
   private final Consumer<BranchAlert> alertHandler;
   private final @Nullable PostgresqlSession postgresql;
+  private final boolean hasDriverDataSource;
   private boolean isIdle = true;
   private @Nullable WalPosition position;
 
   XaSession(XADataSource dataSource, Consumer<BranchAlert> alertHandler) throws SQLException {
     this.alertHandler = alertHandler;
+    hasDriverDataSource =
+        dataSource.getClass().getName().equals("org.postgresql.xa.PGXADataSource");
     xaConnection = dataSource.getXAConnection();
     try {
       postgresql = PostgresqlSession.openSession(xaConnection);
@@ -52,11 +55,12 @@ final class XaSession implements AutoCloseable {
 
   /**
    * Returns whether the session can run another branch, in the state of a new connection. JDBC has
-   * no portable way to reset a connection, so that is true only for PostgreSQL.
+   * no portable way to reset a connection, so that is true only for PostgreSQL's own data source.
+   * Any other may have set custom parameters, which PostgreSQL does not list.
    */
   boolean resetSession() {
     try {
-      return isIdle && postgresql != null && postgresql.resetState();
+      return isIdle && hasDriverDataSource && postgresql != null && postgresql.resetState();
     } catch (SQLException | RuntimeException failure) {
       LOGGER.debug("Cannot reset a database connection", failure);
       return false;

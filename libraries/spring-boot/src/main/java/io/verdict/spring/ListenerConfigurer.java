@@ -20,7 +20,6 @@ import org.springframework.kafka.core.ProducerFactory;
 import org.springframework.kafka.event.ConsumerStartingEvent;
 import org.springframework.kafka.listener.AbstractMessageListenerContainer;
 import org.springframework.kafka.listener.ConcurrentMessageListenerContainer;
-import org.springframework.kafka.listener.DefaultAfterRollbackProcessor;
 import org.springframework.kafka.listener.MessageListenerContainer;
 import org.springframework.kafka.retrytopic.ListenerContainerFactoryConfigurer;
 import org.springframework.kafka.retrytopic.RetryTopicConfigurer;
@@ -157,15 +156,12 @@ final class ListenerConfigurer
     var customizer =
         (ContainerCustomizer<K, V, C>)
             new DirectFieldAccessor(factory).getPropertyValue("containerCustomizer");
+    // A later bean may replace the customizer, so the default must not depend on it.
+    if (new DirectFieldAccessor(factory).getPropertyValue("afterRollbackProcessor") == null) {
+      factory.setAfterRollbackProcessor(new UnsetRollbackProcessor<>());
+    }
     factory.setContainerCustomizer(
         container -> {
-          if (!isUnmanaged(container)
-              && new DirectFieldAccessor(factory).getPropertyValue("afterRollbackProcessor")
-                  == null) {
-            container.setAfterRollbackProcessor(
-                new DefaultAfterRollbackProcessor<>(
-                    ExternalFailures.createStoppingRecoverer(container)));
-          }
           if (customizer != null) {
             customizer.configure(container);
           }

@@ -8,6 +8,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.springframework.kafka.KafkaException;
 import org.springframework.kafka.listener.AbstractMessageListenerContainer;
 import org.springframework.kafka.listener.CommonErrorHandler;
+import org.springframework.kafka.listener.DefaultAfterRollbackProcessor;
 import org.springframework.kafka.listener.DefaultErrorHandler;
 import org.springframework.kafka.listener.MessageListenerContainer;
 import org.springframework.kafka.support.TopicPartitionOffset;
@@ -49,6 +50,10 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
   }
 
   static <K, V> void installRollbackHandler(AbstractMessageListenerContainer<K, V> container) {
+    if (container.getAfterRollbackProcessor() instanceof UnsetRollbackProcessor) {
+      container.setAfterRollbackProcessor(
+          new DefaultAfterRollbackProcessor<>(ExternalFailures.createStoppingRecoverer(container)));
+    }
     if (!(container.getAfterRollbackProcessor() instanceof RollbackHandler)) {
       container.setAfterRollbackProcessor(
           new RollbackHandler<>(container.getAfterRollbackProcessor(), container));

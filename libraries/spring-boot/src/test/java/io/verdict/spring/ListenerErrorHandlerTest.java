@@ -439,6 +439,19 @@ class ListenerErrorHandlerTest {
   }
 
   @Test
+  void stopsAtAFailingRecordAlthoughALaterBeanSetsTheCustomizer() throws InterruptedException {
+    configureForm(Form.TRANSACTIONAL);
+    InitializingBean laterBean = () -> fixture.factory.setContainerCustomizer(container -> {});
+    fixture.context.registerBean(
+        "laterBean",
+        InitializingBean.class,
+        () -> laterBean,
+        definition -> definition.setDependsOn("kafkaListenerContainerFactory"));
+    runListener(RecordListener.class, new IllegalStateException());
+    assertStoppedAtSecondRecord();
+  }
+
+  @Test
   void skipsNoRecordInAConstructedContainerWithVerdictsProcessor() throws InterruptedException {
     fixture.startContext();
     var properties = new ContainerProperties(TOPIC);
