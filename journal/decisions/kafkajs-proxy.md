@@ -46,6 +46,7 @@ Plain calls duplicate slightly more than before in two rows, because one failed 
 With each broker paused for 5 s, 0.3.0 lost 149 of 185,408 records in one run, and the proxy 0 of 538,677 in three. An earlier run with the proxy was void: its checker counted
 deliveries, and stopped early after kafkajs had delivered about 105,000 records twice. That run's other consumer had every acknowledged record. The cause of the redelivery was not found, and it did not
 recur in the checker, which now follows offsets. The consumer that runs through the pauses gets up to 5,000 records again when it rejoins.
+Nine consumers on each of releases 0.4.0 and 0.5.0 later read 210,000 records through six such pauses. None missed a record, and none got more than 289 twice.
 
 **Cost**, in three alternating runs with one consumer of nine partitions:
 

@@ -18,6 +18,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -278,6 +280,15 @@ class ExternalClientsIT {
   @Test
   void kafkajsSendsACallAboveTheRequestLimit() throws Exception {
     List<TopicPartition> partitions = clients.createTopic("kafkajs-large", 30);
+    // The call counts as one request, so it does not wait for its own debt.
+    try (Admin admin = Admin.create(cluster.createClientProperties())) {
+      var entity = new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, "kafkajs-large"));
+      var rate = new ClientQuotaAlteration.Op("producer_byte_rate", 100_000.0);
+      admin
+          .alterClientQuotas(List.of(new ClientQuotaAlteration(entity, List.of(rate))))
+          .all()
+          .get();
+    }
 
     assertThat(
             getLines(

@@ -391,7 +391,7 @@ class KafkaProtocolIT {
   /** Kafka's parser would take minutes for these 30 KB. */
   @Test
   void refusesExcessTopicsBeforeDecodingThem() throws IOException {
-    int topicCount = 10_000;
+    int topicCount = 10_001;
     ByteBuffer frame = ByteBuffer.allocate(1 << 16).putInt(0);
     frame.putShort(ApiKeys.PRODUCE.id).putShort((short) 12).putInt(0).put(new byte[3]);
     frame.put((byte) 0).putShort((short) -1).putInt(0); // transactionalId, acks, timeoutMs.

@@ -34,6 +34,10 @@ final class KafkaFrameDecoder extends LengthFieldBasedFrameDecoder {
   private int reservedBytes;
   private boolean isReadEnabled = true;
   private boolean isFramePaid;
+  private long frameCount;
+
+  /** Whether the next frame is a later part of a split request. */
+  private boolean continuesRequest;
 
   /** Runs while the partial frame waits for its quota. */
   private EventLoop.@Nullable Timer quotaTimer;
@@ -59,14 +63,24 @@ final class KafkaFrameDecoder extends LengthFieldBasedFrameDecoder {
 
   @Override
   protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf input) throws Exception {
-    if (!splitter.isSplitting() && connection != null && connection.mayBeKafkajs()) {
+    if (!splitter.isSplitting()
+        && connection != null
+        && connection.mayBeKafkajs()
+        && ProduceSplitter.hasSplittableLength(input)) {
       if (input.readableBytes() < ProduceSplitter.FRAME_START_BYTES) {
         return null;
       }
       splitter.startFrame(input);
     }
     Object frame = splitter.isSplitting() ? splitter.readPart(input) : super.decode(context, input);
-    isFramePaid &= frame == null;
+    if (frame != null) {
+      frameCount++;
+      isFramePaid = false;
+      if (continuesRequest && connection != null) {
+        connection.throttle.recordContinuation(frameCount);
+      }
+      continuesRequest = splitter.isSplitting();
+    }
     return frame;
   }
 

@@ -5,7 +5,9 @@ import com.google.common.primitives.Ints;
 import io.verdict.protocol.metadata.QuotaEntity;
 import io.verdict.server.kafka.connection.QuotaBuckets.Bucket;
 import io.verdict.server.partition.write.RequestBudget;
+import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -25,6 +27,7 @@ public final class RequestThrottle {
 
   private final KafkaConnection connection;
   private final KafkaLoop loop;
+  private final Queue<Long> continuationNumbers = new ArrayDeque<>();
   private boolean isWaiting;
 
   /** The size of the request that was charged before it was read, until it starts. */
@@ -64,7 +67,7 @@ public final class RequestThrottle {
       prepaidBytes = 0;
     }
     Bucket bucket = isPrepaid ? null : findBucket(request);
-    long delayNanos = getDelayNanos(bucket);
+    long delayNanos = pollContinuation() ? 0 : getDelayNanos(bucket);
     isWaiting = delayNanos > 0;
     if (isWaiting) {
       if (connection.isClosed() && loop.node.requestBudget.isHalfUsed()) {
@@ -92,6 +95,24 @@ public final class RequestThrottle {
       fetch.setMinBytes(Math.min(fetch.minBytes(), fetch.maxBytes()));
     }
     handler.run();
+  }
+
+  /**
+   * Marks the connection's request with this number, counted from 1, as a later part of a split
+   * request. It is charged but does not wait, because the client's timeout covers all parts.
+   */
+  public void recordContinuation(long requestNumber) {
+    continuationNumbers.add(requestNumber);
+  }
+
+  /** Returns whether the starting request is such a part. */
+  private boolean pollContinuation() {
+    long requestNumber = connection.getSendTime().getRequestCount();
+    boolean isContinuation = false;
+    while (!continuationNumbers.isEmpty() && continuationNumbers.element() <= requestNumber) {
+      isContinuation = continuationNumbers.remove() == requestNumber;
+    }
+    return isContinuation;
   }
 
   private void resumeRequest(KafkaRequest request, Runnable continuation) {

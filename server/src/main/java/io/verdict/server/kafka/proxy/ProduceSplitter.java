@@ -22,6 +22,9 @@ public final class ProduceSplitter {
   /** A frame's length, API key and version. */
   public static final int FRAME_START_BYTES = Integer.BYTES + 2 * Short.BYTES;
 
+  /** Ten times Kafka's default limit. */
+  private static final int MAX_SPLIT_BYTES = 1 << 30;
+
   // These versions have the same layout, and no variable-length integers.
   private static final int MIN_VERSION = 3;
   private static final int MAX_VERSION = 8;
@@ -73,12 +76,16 @@ public final class ProduceSplitter {
     return current != null;
   }
 
-  /** Starts to split the next frame if it needs that. Requires {@link #FRAME_START_BYTES}. */
+  public static boolean hasSplittableLength(ByteBuf input) {
+    int length = input.readableBytes() < Integer.BYTES ? 0 : input.getInt(input.readerIndex());
+    return length > KafkaConnection.MAX_REQUEST_BYTES && length <= MAX_SPLIT_BYTES;
+  }
+
+  /** Splits a frame of such a length if it is a Produce. Requires {@link #FRAME_START_BYTES}. */
   public void startFrame(ByteBuf input) {
     int index = input.readerIndex() + Integer.BYTES;
     int version = input.getShort(index + Short.BYTES);
-    if (input.getInt(input.readerIndex()) > KafkaConnection.MAX_REQUEST_BYTES
-        && input.getShort(index) == ApiKeys.PRODUCE.id
+    if (input.getShort(index) == ApiKeys.PRODUCE.id
         && version >= MIN_VERSION
         && version <= MAX_VERSION) {
       current = new SplitRequest();
