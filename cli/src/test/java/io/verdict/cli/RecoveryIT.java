@@ -130,6 +130,38 @@ class RecoveryIT {
   }
 
   @Test
+  void importsTheRecordsOfAnExcludedBroker() throws Exception {
+    try (TestCluster cluster = TestCluster.startCluster(1, 3)) {
+      cluster.runClientCommand("topic", "create", "orders", "--partitions", "1");
+      waitUntilHealthy(cluster);
+      cluster.processes().getNode(4).killProcess();
+      await().atMost(Duration.ofMinutes(2)).until(() -> commitKey(cluster, "lost").exitCode() == 0);
+      cluster.processes().killCluster();
+      Path excluded = Files.move(getDataDirectory(cluster, 2), cluster.directory().resolve("excluded"));
+      deleteDisks(cluster, List.of(3));
+      recoverLocally(cluster, List.of(1, 4), "--exclude-node", "2,3", "--accept-data-loss");
+      cluster.processes().startCluster();
+      waitUntilHealthy(cluster);
+      assertThat(commitKey(cluster, "later").exitCode()).isZero();
+      cluster.processes().killCluster();
+      deleteDisks(cluster, List.of(2));
+      Files.move(excluded, getDataDirectory(cluster, 2));
+
+      List<Integer> nodeIds = List.of(1, 2, 3, 4);
+      assertThat(recoverLocally(cluster, nodeIds).error()).contains("--import-node");
+      CommandResult recovery = recoverLocally(cluster, nodeIds, "--import-node", "2", "--accept-data-loss");
+      assertThat(recovery.output()).as(recovery.error()).contains("Partition 0 of __recovered-1");
+      cluster.processes().startCluster();
+      waitUntilHealthy(cluster);
+
+      assertThat(readRecords(cluster)).contains("later").doesNotContain("lost");
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(() -> assertThat(cluster.runClientCommand("consume", "__recovered-1", "--from-beginning", "--exit-at-end").output()).containsOnlyOnce("lost"));
+    }
+  }
+
+  @Test
   void auditListsDeliveredCommitsThatTheStateLogLost() throws Exception {
     try (TestCluster cluster = TestCluster.startCluster(3, 1)) {
       cluster.runClientCommand(
