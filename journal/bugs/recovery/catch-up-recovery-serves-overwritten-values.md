@@ -11,4 +11,13 @@
   - Dropping every chunk whose pass ended before the missing range needs one field less, but would discard a whole table that a rebuilt follower had already copied.
   - Reverting to the former log discards the writes that followed the snapshot, so it serves overwritten values too.
   - Merging the former log into the missing range would lose nothing. It needs a second log per catching-up replica, with its disk space, and a reader of its aborted and deferred batches.
+- **Open:** the keys that the follower had before its snapshot are still lost. `keepsTheKeysThatTheOnlySurvivorHadBeforeItsCatchUp` gets one of four, and is expected to fail.
+- **Attempt at the merge:** a prototype wrote a `LogArchive` of the former log at each installation. The test replayed that archive, and gave its committed batches to the recovered leader, which put them into the chunk for the missing range.
+  That served all four keys, and the tests against overwritten values still passed. With the archive alone, `FullDiskTest` and `CompactionTest` passed too.
+  It failed when the follower needed a second snapshot during its catch-up: the incomplete log replaced the archive, and three of four keys were lost again.
+  It was dropped unfinished, and does not show that a fix is impossible. These parts were not built:
+  - Each snapshot needs its own archive. The first alone lacks the overwrites that the follower stored between the snapshots.
+  - A transaction that is undecided at the end of the former log may have committed. Omitting it returns its keys to older values, and its outcome may have expired.
+  - The leader must read the archive in chunks, and continue after a crash. The archive must be deleted after the catch-up, or with its replica.
+  - Until then it doubles the replica's disk space, so a full follower must give it up, and would still lose keys.
 - **Tests:** in `CompactedRecoveryTest`, `servesNoOverwrittenValueFromAFollowerThatInstalledASnapshot`, `servesNoOverwrittenValueFromAFullFollowerDuringItsCatchUp`, `servesNoOverwrittenValueFromTheChunkOfAnEarlierPass`, `servesNoChunkOfAnEarlierPassDirectlyAfterTheRecovery` and `keepsTheChunkOfAnEarlierPassIfTheSurvivorDiscardedNoLaterRecord`.

@@ -137,7 +137,8 @@ class RecoveryIT {
       cluster.processes().getNode(4).killProcess();
       await().atMost(Duration.ofMinutes(2)).until(() -> commitKey(cluster, "lost").exitCode() == 0);
       cluster.processes().killCluster();
-      Path excluded = Files.move(getDataDirectory(cluster, 2), cluster.directory().resolve("excluded"));
+      Path excluded =
+          Files.move(getDataDirectory(cluster, 2), cluster.directory().resolve("excluded"));
       deleteDisks(cluster, List.of(3));
       recoverLocally(cluster, List.of(1, 4), "--exclude-node", "2,3", "--accept-data-loss");
       cluster.processes().startCluster();
@@ -149,7 +150,8 @@ class RecoveryIT {
 
       List<Integer> nodeIds = List.of(1, 2, 3, 4);
       assertThat(recoverLocally(cluster, nodeIds).error()).contains("--import-node");
-      CommandResult recovery = recoverLocally(cluster, nodeIds, "--import-node", "2", "--accept-data-loss");
+      CommandResult recovery =
+          recoverLocally(cluster, nodeIds, "--import-node", "2", "--accept-data-loss");
       assertThat(recovery.output()).as(recovery.error()).contains("Partition 0 of __recovered-1");
       cluster.processes().startCluster();
       waitUntilHealthy(cluster);
@@ -157,7 +159,14 @@ class RecoveryIT {
       assertThat(readRecords(cluster)).contains("later").doesNotContain("lost");
       await()
           .atMost(Duration.ofMinutes(1))
-          .untilAsserted(() -> assertThat(cluster.runClientCommand("consume", "__recovered-1", "--from-beginning", "--exit-at-end").output()).containsOnlyOnce("lost"));
+          .untilAsserted(
+              () ->
+                  assertThat(
+                          cluster
+                              .runClientCommand(
+                                  "consume", "__recovered-1", "--from-beginning", "--exit-at-end")
+                              .output())
+                      .containsOnlyOnce("lost"));
     }
   }
 
