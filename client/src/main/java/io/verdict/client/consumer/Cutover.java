@@ -1,5 +1,6 @@
 package io.verdict.client.consumer;
 
+import static java.util.stream.Collectors.joining;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
 
@@ -35,16 +36,21 @@ public final class Cutover {
   /** Declares that the group has processed every record that {@code topic} has now. */
   public static SortedMap<Integer, Long> declareEndOffsets(
       Map<?, ?> properties, String groupId, String topic) {
-    return declareCutover(properties, groupId, topic, endOffsets -> endOffsets);
+    return declareCutover(properties, groupId, topic, /* expectsNoOffsets= */ false, endOffsets -> endOffsets);
   }
 
-  /** Declares that the group has processed no record of {@code topic}. */
+  /**
+   * Declares that the group has processed no record of {@code topic}.
+   *
+   * @throws IllegalArgumentException if the group's offsets contradict that
+   */
   public static SortedMap<Integer, Long> declareNone(
       Map<?, ?> properties, String groupId, String topic) {
     return declareCutover(
         properties,
         groupId,
         topic,
+        /* expectsNoOffsets= */ true,
         endOffsets -> {
           Map<Integer, Long> offsets = new HashMap<>(endOffsets);
           offsets.replaceAll((partition, endOffset) -> 0L);
@@ -61,7 +67,7 @@ public final class Cutover {
   public static SortedMap<Integer, Long> declareOffsets(
       Map<?, ?> properties, String groupId, String topic, Map<Integer, Long> offsets) {
     return declareCutover(
-        properties, groupId, topic, endOffsets -> checkOffsets(topic, offsets, endOffsets));
+        properties, groupId, topic, /* expectsNoOffsets= */ false, endOffsets -> checkOffsets(topic, offsets, endOffsets));
   }
 
   static Set<TopicPartition> listPartitions(Consumer<?, ?> consumer, String topic) {
@@ -74,6 +80,7 @@ public final class Cutover {
       Map<?, ?> properties,
       String groupId,
       String topic,
+      boolean expectsNoOffsets,
       UnaryOperator<Map<Integer, Long>> selectOffsets) {
     Map<String, Object> connection = new KafkaProperties(properties).getConnectionProperties();
     try (VerdictAdmin admin = VerdictAdmin.open(connection);
@@ -81,11 +88,39 @@ public final class Cutover {
         Consumer<?, ?> store = OffsetGroups.openRangeStore(connection, groupId)) {
       UUID clusterId = admin.describeCluster().clusterId();
       UUID topicId = admin.describeTopic(topic).topicId();
+      if (expectsNoOffsets) {
+        checkNothingProcessed(group, clusterId, topic);
+      }
       return storeCutover(group, store, clusterId, topic, topicId, selectOffsets);
     } catch (CommitFailedException failure) {
       throw new IllegalStateException(
           "Group '%s' has members. Stop its consumers, and wait until they have left it"
               .formatted(groupId));
+    }
+  }
+
+  /** The records below another consumer's offsets have no claims, so a rewind repeats them. */
+  static void checkNothingProcessed(Consumer<?, ?> group, UUID clusterId, String topic) {
+    Set<TopicPartition> partitions = listPartitions(group, topic);
+    Map<TopicPartition, OffsetAndMetadata> groupOffsets = group.committed(partitions);
+    SortedMap<Integer, Long> processedOffsets = new TreeMap<>();
+    group
+        .beginningOffsets(partitions)
+        .forEach(
+            (partition, startOffset) -> {
+              OffsetAndMetadata offset = groupOffsets.get(partition);
+              long processedOffset =
+                  offset == null || CompletedRange.decodeCopy(clusterId, offset).isPresent()
+                      ? 0
+                      : offset.offset();
+              processedOffsets.put(partition.partition(), processedOffset > startOffset ? processedOffset : 0);
+            });
+    if (processedOffsets.values().stream().anyMatch(offset -> offset > 0)) {
+      throw new IllegalArgumentException(
+          "The group has offsets in topic '%s'. To continue at them, declare --offsets %s"
+              .formatted(
+                  topic,
+                  processedOffsets.entrySet().stream().map(Object::toString).collect(joining(","))));
     }
   }
 

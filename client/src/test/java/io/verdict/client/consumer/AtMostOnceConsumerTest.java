@@ -189,6 +189,18 @@ class AtMostOnceConsumerTest {
   }
 
   @Test
+  void refusesToDeclareThatAGroupWithOffsetsHasProcessedNothing() {
+    MockConsumer<String, String> group = createGroup();
+    group.assign(Set.of(PARTITION));
+    Cutover.checkNothingProcessed(group, clusterId, "orders");
+
+    group.commitSync(Map.of(PARTITION, new OffsetAndMetadata(10)));
+
+    assertThatThrownBy(() -> Cutover.checkNothingProcessed(group, clusterId, "orders"))
+        .hasMessageContaining("--offsets 0=10,1=0");
+  }
+
+  @Test
   void requiresNoCutoverOfAGroupWithProgressInAnotherPartition() {
     clusterId = new UUID(1, 1);
     topicId = Optional.of(new UUID(0, 1));
