@@ -18,7 +18,7 @@ public final class PropertiesFile {
 
   private static final Pattern QUOTES_OR_COMMENT =
       Pattern.compile(
-          "^[\"'`„‚\\p{Pi}\\p{Pf}]|[\\p{Pi}\\p{Pf}]$|\\s(#|!|//|--|/\\*|<!--)|(#|!|//)\\s");
+          "^[\"'`„‚\\p{Pi}\\p{Pf}]|[\\p{Pi}\\p{Pf}]$|\\s(#|!|//|--\\s|/\\*|<!--)|(#|!|//)\\s");
   private static final Pattern SEMICOLON_COMMENT = Pattern.compile("\\s;|;\\s");
   private static final Pattern PRINCIPAL_LIST_KEY = Pattern.compile("\\.(users|principals)$");
   private static final Pattern VARIABLE = Pattern.compile("\\$\\{[A-Za-z_][^}]*}");
@@ -72,8 +72,13 @@ public final class PropertiesFile {
     if (QUOTES_OR_COMMENT.matcher(value).find()
         || (SEMICOLON_COMMENT.matcher(value).find() && !PRINCIPAL_LIST_KEY.matcher(name).find())) {
       throw new IllegalArgumentException(
-          "%s has quotes around or a comment after the value of '%s'; the format supports neither"
-              .formatted(file, name));
+          "%s has quotes around or a comment after the value of '%s'; the format supports neither%s"
+              .formatted(
+                  file,
+                  name,
+                  name.endsWith(".dir")
+                      ? ". If the directory [%s] exists, it holds the data, so rename it too".formatted(value)
+                      : ""));
     }
   }
 }
