@@ -45,7 +45,15 @@ class OffsetOrderTest extends SimulatedClientFixture {
 
     assertAborted(commitTransaction(beginWithOffset(0, 20)), "no outcome yet");
     assertThat(commitTransaction(beginWithOffset(1, 20))).isInstanceOf(Committed.class);
-    assertThat(commitTransaction(earlier)).isInstanceOf(Committed.class);
+    assertAborted(commitTransaction(earlier), "later offsets");
+  }
+
+  @Test
+  void abandonedTransactionAbortsOnlyOneLaterOne() {
+    beginWithOffset(0, 10);
+    assertAborted(commitTransaction(beginWithOffset(0, 10)), "no outcome yet");
+
+    assertThat(commitTransaction(beginWithOffset(0, 10))).isInstanceOf(Committed.class);
   }
 
   @Test

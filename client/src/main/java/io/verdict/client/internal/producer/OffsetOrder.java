@@ -1,5 +1,6 @@
 package io.verdict.client.internal.producer;
 
+import java.util.List;
 import io.verdict.client.Committed;
 import io.verdict.client.FinalOutcome;
 import java.util.Collections;
@@ -47,20 +48,14 @@ final class OffsetOrder {
         .addAll(partitions);
   }
 
-  /** Returns why the offsets of {@code transaction} must not commit, or null. */
-  synchronized @Nullable String findConflict(TransactionState transaction) {
+  /** Returns the transactions that {@code transaction} follows, and that have not committed. */
+  synchronized List<TransactionState> listUncommittedPredecessors(TransactionState transaction) {
     Entry entry = entries.get(transaction);
-    if (entry == null) {
-      return null;
-    }
-    for (TransactionState predecessor : entry.predecessors) {
-      FinalOutcome outcome = predecessor.getOutcome();
-      if (!(outcome instanceof Committed)) {
-        return "Transaction %s has earlier offsets for the same partition, and %s"
-            .formatted(predecessor, outcome == null ? "no outcome yet" : "has aborted");
-      }
-    }
-    return null;
+    return entry == null
+        ? List.of()
+        : entry.predecessors.stream()
+            .filter(predecessor -> !(predecessor.getOutcome() instanceof Committed))
+            .toList();
   }
 
   /** Also forgets a transaction whose outcome was lost, and which therefore never gets one. */

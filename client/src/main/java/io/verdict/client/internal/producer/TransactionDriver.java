@@ -348,12 +348,8 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
           "The transaction exceeds the limit of " + Limits.MAX_TRANSACTION_BYTES + " bytes");
       return;
     }
-    if (flush.commit() && !transaction.getOffsets().isEmpty()) {
-      String conflict = registry.offsetOrder.findConflict(transaction);
-      if (conflict != null) {
-        onOffsetsFailed(transaction, conflict);
-        return;
-      }
+    if (flush.commit() && !transaction.getOffsets().isEmpty() && !checkOffsetOrder(transaction)) {
+      return;
     }
     List<Write> writes = partitioner.createWrites(transaction, flush.records());
     if (!addParticipants(transaction, writes)) {
@@ -382,6 +378,30 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
       }
     }
     advanceTransaction(transaction);
+  }
+
+  /** Returns false, having aborted the transaction, if its offsets could skip another's input. */
+  private boolean checkOffsetOrder(TransactionState transaction) {
+    List<TransactionState> predecessors =
+        registry.offsetOrder.listUncommittedPredecessors(transaction);
+    if (predecessors.isEmpty()) {
+      return true;
+    }
+    TransactionState first = predecessors.get(0);
+    String detail =
+        "Transaction %s has earlier offsets for the same partition, and %s"
+            .formatted(first, first.getOutcome() == null ? "no outcome yet" : "has aborted");
+    for (TransactionState predecessor : predecessors) {
+      // It may be abandoned, and would then abort every retry until its timeout.
+      if (predecessor.getCommitCall() == null) {
+        onOffsetsFailed(
+            predecessor,
+            "Transaction %s has later offsets for the same partition, and an earlier commit call"
+                .formatted(transaction));
+      }
+    }
+    onOffsetsFailed(transaction, detail);
+    return false;
   }
 
   /** Returns false, having aborted the transaction, if {@code writes} cannot all succeed. */
