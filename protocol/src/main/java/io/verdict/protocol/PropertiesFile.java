@@ -77,7 +77,8 @@ public final class PropertiesFile {
                   file,
                   name,
                   name.endsWith(".dir")
-                      ? ". If the directory [%s] exists, it holds the data, so rename it too".formatted(value)
+                      ? ". If the directory [%s] exists, it holds the data, so rename it too"
+                          .formatted(value)
                       : ""));
     }
   }

@@ -45,7 +45,13 @@ class PropertiesFileTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/data#1", "-----BEGIN CERTIFICATE----- MIIB -----END CERTIFICATE-----", "/operator's data", "User:O=\"Tovana, Inc.\""})
+  @ValueSource(
+      strings = {
+        "/data#1",
+        "-----BEGIN CERTIFICATE----- MIIB -----END CERTIFICATE-----",
+        "/operator's data",
+        "User:O=\"Tovana, Inc.\""
+      })
   void keepsTheseCharactersInsideAValue(String value) throws IOException {
     assertThat(readEntries("name=" + value)).containsValue(value);
   }

@@ -1,7 +1,7 @@
 package io.verdict.client.consumer;
 
-import static java.util.stream.Collectors.joining;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toCollection;
 
 import io.verdict.client.VerdictAdmin;
@@ -36,7 +36,8 @@ public final class Cutover {
   /** Declares that the group has processed every record that {@code topic} has now. */
   public static SortedMap<Integer, Long> declareEndOffsets(
       Map<?, ?> properties, String groupId, String topic) {
-    return declareCutover(properties, groupId, topic, /* expectsNoOffsets= */ false, endOffsets -> endOffsets);
+    return declareCutover(
+        properties, groupId, topic, /* expectsNoOffsets= */ false, endOffsets -> endOffsets);
   }
 
   /**
@@ -67,7 +68,11 @@ public final class Cutover {
   public static SortedMap<Integer, Long> declareOffsets(
       Map<?, ?> properties, String groupId, String topic, Map<Integer, Long> offsets) {
     return declareCutover(
-        properties, groupId, topic, /* expectsNoOffsets= */ false, endOffsets -> checkOffsets(topic, offsets, endOffsets));
+        properties,
+        groupId,
+        topic,
+        /* expectsNoOffsets= */ false,
+        endOffsets -> checkOffsets(topic, offsets, endOffsets));
   }
 
   static Set<TopicPartition> listPartitions(Consumer<?, ?> consumer, String topic) {
@@ -113,14 +118,17 @@ public final class Cutover {
                   offset == null || CompletedRange.decodeCopy(clusterId, offset).isPresent()
                       ? 0
                       : offset.offset();
-              processedOffsets.put(partition.partition(), processedOffset > startOffset ? processedOffset : 0);
+              processedOffsets.put(
+                  partition.partition(), processedOffset > startOffset ? processedOffset : 0);
             });
     if (processedOffsets.values().stream().anyMatch(offset -> offset > 0)) {
       throw new IllegalArgumentException(
           "The group has offsets in topic '%s'. To continue at them, declare --offsets %s"
               .formatted(
                   topic,
-                  processedOffsets.entrySet().stream().map(Object::toString).collect(joining(","))));
+                  processedOffsets.entrySet().stream()
+                      .map(Object::toString)
+                      .collect(joining(","))));
     }
   }
 

@@ -1,17 +1,15 @@
 package io.verdict.client.internal.producer;
 
-import java.util.List;
 import io.verdict.client.Committed;
-import io.verdict.client.FinalOutcome;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Orders a producer's consumer offsets by the calls that add them, before any queue can reorder
