@@ -48,7 +48,7 @@ abstract class BackupFixture {
             RaftConfig.DEFAULT,
             ControllerConfig.DEFAULT,
             new CoordinatorConfig(
-                coordinator.keyRetention(),
+                getKeyRetention(),
                 coordinator.resolveWindow(),
                 coordinator.producerIdleTimeout(),
                 coordinator.maxOpenProducers(),
@@ -73,6 +73,10 @@ abstract class BackupFixture {
     clients.createTopic();
     producer = clients.openProducer(null);
     archiver = new SimulatedArchiver(scenario.context, cluster, store, "archiver");
+  }
+
+  Duration getKeyRetention() {
+    return CoordinatorConfig.DEFAULT.keyRetention();
   }
 
   int getMaxClusterVersion() {

@@ -224,13 +224,24 @@ public final class KeyManager {
         request.key(),
         record -> {
           log.budgets.queries().releaseBytes(RequestBudgets.QUERY_BYTES);
-          if (record == null || record.logIndex() == 0) {
+          if (record == null
+              || record.logIndex() == 0
+              // A sealed shard cannot log the retention, so the standby would let the key expire.
+              || (needsRetention(request, record) && !config.hasPermanentKeys())) {
             connection.send(createRefusal(request.requestId(), ErrorCode.NO_QUORUM));
           } else if (!refuseUnprovenAnswer(connection, request, record)) {
             connection.send(createStatus(request.requestId(), record));
           }
           endRequest(request);
         });
+  }
+
+  /** The first answer to a key handle is permanent, so it exempts the commit from expiry. */
+  private static boolean needsRetention(KeyRequest request, KeyRecord record) {
+    return request.resolve()
+        && request.handleLogTimeMillis() != ResolveKey.NO_HANDLE
+        && record instanceof KeyRecord.Commit committed
+        && !committed.permanent();
   }
 
   /** Returns whether it has sent a refusal, because {@code record} is no answer to the request. */
@@ -319,7 +330,6 @@ public final class KeyManager {
   private void answerRequest(
       Connection connection, KeyRequest request, @Nullable KeyRecord record) {
     String key = request.key();
-    boolean hasHandle = request.handleLogTimeMillis() != ResolveKey.NO_HANDLE;
     if (record != null && record.logIndex() == 0) {
       log.runAfterCommit(() -> handleRequest(connection, request));
     } else if (refuseUnprovenAnswer(connection, request, record)) {
@@ -337,7 +347,7 @@ public final class KeyManager {
           index ->
               connection.send(createStatus(request.requestId(), closure.createKeyRecord(index))));
     } else {
-      if (hasHandle && record instanceof KeyRecord.Commit committed && !committed.permanent()) {
+      if (record instanceof KeyRecord.Commit committed && needsRetention(request, record)) {
         StateRecord.KeyRetention retention =
             metadata.getClusterVersion() >= Versions.V5
                 ? new StateRecord.RetainDatedKey(
