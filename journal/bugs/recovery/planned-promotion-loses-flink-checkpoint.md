@@ -8,5 +8,7 @@
 - **Rejected:** refusing the promotion while a transaction is open. A running Flink job always has one, and a check without a race would need a second, revocable fence.
 - **Second fix:** the record needs cluster version 5, and at version 4 the command only printed that the transactions abort. It now refuses before the fence, whether or not one is open, and names the upgrade.
   A primary that is already fenced at version 4 is still promoted, since the fence cannot be lifted. Only then does the command report aborted transactions.
+- **Examined:** a controller that starts empty has no `RestoreMarker`, but never starts the generation. A leader appends that record before it changes the membership,
+  so the record precedes the entry that makes such a controller a voter. `FencedPrimaryTest.controllerThatStartsEmptyKeepsAStockTransaction` covers it.
 - **Cost:** a cluster at version 4 has no planned promotion, even without Kafka transactions.
 - **Tests:** `FencedPrimaryTest.stockTransactionCommitsAfterAPlannedPromotion`, `stockTransactionNeverCommitsAfterAnUnplannedPromotion`, and `Version4PromotionTest`.

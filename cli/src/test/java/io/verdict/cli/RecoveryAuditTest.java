@@ -11,6 +11,7 @@ import io.verdict.protocol.message.AuditMessage.PartitionEvent;
 import io.verdict.protocol.message.AuditMessage.State;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -155,16 +156,23 @@ class RecoveryAuditTest implements RecoveryAudit.LogSource {
     partitionLog.add(null);
     addEvent(1, State.ABORTED);
 
-    assertThat(listLostSequences()).containsExactly(1);
+    assertThat(listLostSequences(" committed, but")).containsExactly(1);
   }
 
   private List<Integer> listLostSequences() {
+    return listLostSequences(" committed at " + Instant.ofEpochMilli(1));
+  }
+
+  /** Every lost commit's line must continue with {@code expectedText} after its handle. */
+  private List<Integer> listLostSequences(String expectedText) {
     new RecoveryAudit(this, CLUSTER_ID, 1, maxCandidateCount, report)
         .auditPartitions(List.of(new AuditReport.Replica("orders", 0, GROUP_ID, 1)));
     String text = report.formatText();
     assertThat(text).contains("Unread replicas: 0");
+    assertThat(text.lines().filter(line -> line.contains("a recovery lost its records")))
+        .allMatch(line -> line.contains(expectedText));
     return IntStream.rangeClosed(0, shardLog.size() + 1)
-        .filter(sequence -> text.contains(formatHandle(sequence) + " committed"))
+        .filter(sequence -> text.contains(formatHandle(sequence) + expectedText))
         .boxed()
         .toList();
   }

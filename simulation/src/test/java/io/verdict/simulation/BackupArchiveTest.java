@@ -253,7 +253,13 @@ class BackupArchiveTest extends BackupFixture {
     RestoredBackup.readGroups(
         scenario, store, point, cluster.getMetadata().getTopic("small").groupIds());
 
-    assertThat(store.rangeBytes).isBetween(1L, point.totals().sizeBytes() / 20);
+    long dataBytes =
+        store.objects.entrySet().stream()
+            .filter(object -> object.getKey().endsWith(".data"))
+            .mapToLong(object -> object.getValue().length)
+            .sum();
+    assertThat(store.rangeBytes)
+        .isBetween(1L, Math.min(dataBytes, point.totals().sizeBytes()) / 20);
     assertThat(point.id().number()).isGreaterThan(100);
     assertThat(store.readCounts.stream().filter(name -> name.endsWith(".manifest")).count())
         .isLessThan(point.id().number() + 20);

@@ -12,6 +12,7 @@ import io.verdict.protocol.transaction.Handle;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
@@ -25,6 +26,8 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a fenced primary still does, and what becomes of the work that was open at its fence. */
@@ -59,6 +62,29 @@ class FencedPrimaryTest extends BackupFixture {
         .isZero();
 
     Scenario promoted = standby.startCluster();
+
+    assertThat(commitStockTransaction(promoted, stockProducer)).isEqualTo(Errors.NONE);
+    assertThat(readRecords(promoted, STOCK_PARTITION.topic())).containsOnlyKeys(0L);
+  }
+
+  /** It has no restore marker, so a restored controller must start each shard's generation. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void controllerThatStartsEmptyKeepsAStockTransaction(int nodeId) {
+    InitProducerIdResponseData stockProducer = writeStockTransaction();
+    standby.promoteStandby(/* isPlanned= */ true);
+    standby.waitForPromotion();
+    Scenario promoted = RestoredBackup.createStoppedScenario(scenario.context, cluster.plan);
+    SimulatedNode emptyNode = promoted.cluster.nodes.get(nodeId);
+    emptyNode.eraseDisk();
+    standby.followers.remove(nodeId);
+
+    standby.replaceCluster(promoted);
+    promoted.waitUntil(
+        Duration.ofSeconds(30),
+        () ->
+            IntStream.rangeClosed(1, cluster.plan.shardCount())
+                .anyMatch(groupId -> emptyNode.equals(promoted.cluster.findLeader(groupId))));
 
     assertThat(commitStockTransaction(promoted, stockProducer)).isEqualTo(Errors.NONE);
     assertThat(readRecords(promoted, STOCK_PARTITION.topic())).containsOnlyKeys(0L);

@@ -2,6 +2,7 @@ package io.verdict.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.common.collect.Iterables;
 import io.verdict.client.Aborted;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The promotion of a standby, and the fence of its primary. */
 class StandbyTest extends BackupFixture {
@@ -276,15 +278,19 @@ class StandbyTest extends BackupFixture {
   @Test
   @ExpectedToFail(
       value = "online-backup: lifting the fence would race with a paused promotion",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void primaryCommitsIfTheStoreFailsAfterTheFence() {
     store.failsBeforeWrite = name -> cluster.getMetadata().isFenced();
     var unused =
         new SimulatedArchiver(scenario.context, cluster, store, "operator")
             .startPromotion("standby", /* isPlanned= */ true);
     scenario.runFor(Duration.ofMinutes(1));
+    assertThat(cluster.getMetadata().isFenced()).isTrue();
+    assertThat(store.objects).doesNotContainKey("promotion");
 
-    assertThat(clients.commitKey(producer, "later", null)).isInstanceOf(Committed.class);
+    Outcome outcome = clients.commitKey(producer, "later", null);
+
+    assertAll(() -> assertThat(outcome).isInstanceOf(Committed.class));
   }
 
   /** The standby has the keys up to the archiver's pause, and the shards delete their logs. */

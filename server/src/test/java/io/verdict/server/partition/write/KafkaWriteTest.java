@@ -29,6 +29,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -235,8 +236,15 @@ class KafkaWriteTest {
     assertThat(listValues()).containsExactly("committed", "299");
     fixture.shard.pushOutcome(open, true);
     assertThat(getKeyedLog().listUnstableBatches())
-        .extracting(KeyedRecords.UnstableBatch::openTransactionId)
-        .containsOnlyNulls();
+        .singleElement()
+        .satisfies(
+            unstable -> {
+              assertThat(unstable.openTransactionId()).isNull();
+              assertThat(MemoryRecords.readableRecords(unstable.batch()).records())
+                  .map(record -> Utils.utf8(record.key()) + "=" + Utils.utf8(record.value()))
+                  .containsExactly("counter=pending");
+            });
+    assertThat(listValues()).containsExactly("committed", "299");
     fixture.runForMillis(1_000);
     assertThat(listValues()).containsExactly("committed", "pending");
   }
