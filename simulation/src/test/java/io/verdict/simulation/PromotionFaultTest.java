@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import io.verdict.server.backup.archive.PointId;
 import io.verdict.server.backup.archive.Promotion;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -150,6 +153,120 @@ class PromotionFaultTest extends BackupFixture {
         .hasMessageContaining("is stopped or behind");
 
     checkPromotion(standby.promoteStandby(/* isPlanned= */ true));
+  }
+
+  @Test
+  void nodeThatIsAheadOfThePromotionDoesNotComplete() {
+    cluster.nodes.subList(1, cluster.nodes.size()).forEach(standby::crashNode);
+    Set<String> copiedNames = Set.copyOf(store.objects.keySet());
+    commitKey(TOPIC, "lost");
+    scenario.runFor(ofSeconds(5));
+    archiver.killProcess();
+    store.objects.keySet().retainAll(copiedNames);
+    standby.startNodes();
+    SimulatedStandby.Follower ahead = standby.followers.get(0);
+
+    standby.promoteStandby(/* isPlanned= */ false);
+
+    assertThatThrownBy(() -> clients.waitFor(ahead.result))
+        .hasMessageContaining("Start this node with an empty data directory");
+    assertThat(ahead.isComplete()).isFalse();
+  }
+
+  @Test
+  void refusesAnIncompletePointUntilItsObjectsArrive() {
+    Map<String, byte[]> missingObjects = createPointWithoutObjects();
+
+    assertThatThrownBy(() -> standby.promoteStandby(/* isPlanned= */ false))
+        .hasMessageContainingAll("is incomplete", "Repeat this command");
+
+    assertThat(store.objects).doesNotContainKeys("closed", "promotion");
+    store.objects.putAll(missingObjects);
+    standby.promoteStandby(/* isPlanned= */ false);
+    assertThat(readRecords(standby.startCluster(), TOPIC).values()).containsExactly("kept", "last");
+  }
+
+  @Test
+  void refusesAnIncompletePointThatArrivesAfterTheProbe() {
+    createPointWithoutObjects();
+    String manifestName = getPathPrefix(findNewestPoint().id()) + ".manifest";
+    byte[] manifest = store.objects.remove(manifestName);
+    SimulatedArchiver operator =
+        createOperator(
+            (method, name) -> {
+              if (method.equals("putIfAbsent") && name.equals("closed")) {
+                store.objects.put(manifestName, manifest);
+              }
+            });
+
+    assertThatThrownBy(
+            () -> clients.waitFor(operator.startPromotion("standby", /* isPlanned= */ false)))
+        .hasMessageContaining("is incomplete");
+
+    assertThat(store.objects).doesNotContainKey("promotion");
+  }
+
+  @Test
+  void repetitionCompletesAPromotionThatFailsAfterTheFence() {
+    archiver.killProcess();
+    commitKey(TOPIC, "last");
+    Map<String, byte[]> missingObjects = new HashMap<>();
+    SimulatedArchiver operator =
+        createOperator(
+            (method, name) -> {
+              if (method.equals("putIfAbsent") && name.equals("closed")) {
+                store.objects.keySet().stream()
+                    .filter(stored -> stored.endsWith(".data"))
+                    .toList()
+                    .forEach(stored -> missingObjects.put(stored, store.objects.remove(stored)));
+              }
+            });
+
+    assertThatThrownBy(
+            () -> clients.waitFor(operator.startPromotion("standby", /* isPlanned= */ true)))
+        .hasMessageContainingAll("The primary is fenced", "Repeat this command", "is missing");
+
+    store.objects.putAll(missingObjects);
+    checkPromotion(standby.promoteStandby(/* isPlanned= */ true));
+  }
+
+  /** The other backup is of the same cluster, so only its id tells it apart. */
+  @Test
+  void runningNodeRefusesAnotherBackupAtItsUrl() {
+    archiver.killProcess();
+    scenario.runFor(ofSeconds(2));
+    SimulatedStandby.Follower follower = standby.followers.get(0);
+    var appliedPoint = follower.appliedPoint;
+    MemoryArchiveStore otherStore = new MemoryArchiveStore();
+    SimulatedArchiver other = new SimulatedArchiver(scenario.context, cluster, otherStore, "other");
+    commitKey(TOPIC, "other");
+    other.createPoint();
+    other.createPoint();
+
+    store.objects.clear();
+    store.objects.putAll(otherStore.objects);
+    scenario.runFor(ofSeconds(15));
+
+    assertThat(follower.appliedPoint).isSameAs(appliedPoint);
+    assertThatThrownBy(() -> follower.result.getNow(null)).hasMessageContaining("Another backup");
+  }
+
+  /** Returns the objects that the store lacks. */
+  private Map<String, byte[]> createPointWithoutObjects() {
+    archiver.killProcess();
+    cluster.nodes.forEach(standby::crashNode);
+    commitKey(TOPIC, "last");
+    archiver.createPoint();
+    String prefix = getPathPrefix(findNewestPoint().id());
+    Map<String, byte[]> objects = store.objects.subMap(prefix + "-", prefix + ".");
+    Map<String, byte[]> missingObjects = Map.copyOf(objects);
+    objects.clear();
+    standby.startNodes();
+    return missingObjects;
+  }
+
+  private static String getPathPrefix(PointId id) {
+    return "chains/%06d/000000/%012d".formatted(id.chain(), id.number());
   }
 
   @Test

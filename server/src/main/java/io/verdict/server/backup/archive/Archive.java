@@ -31,8 +31,10 @@ import org.jspecify.annotations.Nullable;
  * <p>The objects of a manifest are beside it, in {@code chains/CHAIN/NUMBER_DIVIDED_BY_1000}. An
  * object {@code expired/CHAIN} precedes the deletion of a chain and stays, so that a partly deleted
  * chain is never taken for a damaged one, or the reverse.
+ *
+ * @param expectedId 0, or the id of the only backup whose manifests and promotion it returns
  */
-public record Archive(ObjectStore store) {
+public record Archive(ObjectStore store, long expectedId) {
   private static final RecordFile<Manifest> MANIFEST_FORMAT =
       new RecordFile<>("manifest", Codec.of(Manifest.class));
   private static final RecordFile<Contents> DATA_FORMAT =
@@ -53,6 +55,37 @@ public record Archive(ObjectStore store) {
 
   /** Distinguishes backups, whatever their URLs are on each machine. The id is not 0. */
   record Identity(long id) {}
+
+  public Archive(ObjectStore store) {
+    this(store, /* expectedId= */ 0);
+  }
+
+  /** Fails unless the store has the expected backup. It vouches for the reads that precede it. */
+  public void checkBackupId() throws IOException {
+    if (expectedId == 0) {
+      return;
+    }
+
+    String path = IDENTITY_FORMAT.path();
+    byte[] contents = store.getObject(path);
+    if (contents == null) {
+      throw new IOException(
+          "The object `%s`, which identifies the backup, is missing".formatted(path));
+    } else if (decodeObject(path, ByteBuffer.wrap(contents), IDENTITY_FORMAT).id() != expectedId) {
+      throw new ArchiveException(
+          "Another backup has replaced the one at %s. Put that one back, or empty the data directory"
+              .formatted(store.getUrl()));
+    }
+  }
+
+  /** A manifest names its data objects by unique ids, so those need no such check. */
+  private byte @Nullable [] readCheckedObject(String path) throws IOException {
+    byte[] contents = store.getObject(path);
+    if (contents != null) {
+      checkBackupId();
+    }
+    return contents;
+  }
 
   /** Returns the id of this backup. If it has none yet, {@code randomBits} determine it. */
   public long readOrCreateId(long randomBits) throws IOException {
@@ -102,7 +135,7 @@ public record Archive(ObjectStore store) {
 
   /** Returns null if the chain ends before {@code id}. */
   public @Nullable Manifest findManifest(PointId id) throws IOException {
-    byte[] contents = store.getObject(getManifestPath(id));
+    byte[] contents = readCheckedObject(getManifestPath(id));
     return contents == null ? null : checkId(id, decodeManifest(getManifestPath(id), contents));
   }
 
@@ -271,7 +304,7 @@ public record Archive(ObjectStore store) {
   }
 
   public Optional<Promotion> findPromotion() throws IOException {
-    byte[] contents = store.getObject(PROMOTION_FORMAT.path());
+    byte[] contents = readCheckedObject(PROMOTION_FORMAT.path());
     return contents == null
         ? Optional.empty()
         : Optional.of(
@@ -326,7 +359,7 @@ public record Archive(ObjectStore store) {
         .toList();
   }
 
-  private static String getDataPath(PointId id, long objectId) {
+  static String getDataPath(PointId id, long objectId) {
     return String.format(
         Locale.ROOT, "%s/%012d-%016x.data", getDirectory(id), id.number(), objectId);
   }

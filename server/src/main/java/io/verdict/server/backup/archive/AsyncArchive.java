@@ -15,9 +15,9 @@ public final class AsyncArchive {
   private static final int WORKER_COUNT = 16;
 
   private final EventLoop loop;
-  private final Archive archive;
   private final Queue<Worker> idleWorkers = new ArrayDeque<>();
   private final Queue<Consumer<Worker>> waitingCalls = new ArrayDeque<>();
+  private volatile Archive archive;
 
   /** Blocking work. */
   @FunctionalInterface
@@ -35,6 +35,11 @@ public final class AsyncArchive {
 
   public String getUrl() {
     return archive.store().getUrl();
+  }
+
+  /** Makes the later calls refuse every backup except that with {@code backupId}. */
+  public void requireBackup(long backupId) {
+    archive = new Archive(archive.store(), backupId);
   }
 
   public <T> CompletableFuture<T> submitCall(Call<T> call) {

@@ -20,13 +20,54 @@ public record Promoter(Archive archive) {
   /** Only an archiver of release 0.4 takes more than one number after the archive is closed. */
   private static final int MAX_CLOSE_ATTEMPT_COUNT = 10;
 
-  /** Returns the stored promotion, which is another standby's if that was first. */
-  public Promotion promoteStandby(String standbyName) throws IOException {
+  /**
+   * Returns the stored promotion, which is another standby's if that was first.
+   *
+   * @param checkedId the result of {@link #checkSelectedPoint}, from before the standby's probe
+   */
+  public Promotion promoteStandby(String standbyName, PointId checkedId) throws IOException {
     Manifest newest = new Catalog(archive).findNewestPoint();
     archive.markClosed();
     closeChains(newest);
     Manifest point = selectPoint();
+    if (point.id().chain() < checkedId.chain()) {
+      checkObjects(point, findPreviousNumber(point));
+    } else {
+      checkObjects(point, point.id().chain() == checkedId.chain() ? checkedId.number() : 0);
+    }
     return archive.writePromotion(new Promotion(standbyName, point.id(), point.isFinal()));
+  }
+
+  /**
+   * Returns the id of {@link #selectPoint}, if the store has the objects after its previous point.
+   * A standby's answer to a probe proves only the earlier ones.
+   */
+  public PointId checkSelectedPoint() throws IOException {
+    Manifest point = selectPoint();
+    checkObjects(point, findPreviousNumber(point));
+    return point.id();
+  }
+
+  /** Returns 0 for the first restore point of a chain. */
+  private long findPreviousNumber(Manifest point) throws IOException {
+    return new Catalog(archive)
+        .findPreviousPoint(point)
+        .map(previous -> previous.id().number())
+        .orElse(0L);
+  }
+
+  /** An asynchronous copy of a store can have a manifest before its objects. */
+  private void checkObjects(Manifest point, long checkedNumber) throws IOException {
+    for (long number = checkedNumber + 1; number <= point.id().number(); number++) {
+      PointId id = point.id().withNumber(number);
+      for (Manifest.DataObject object : archive.readManifest(id).objects()) {
+        if (!archive.hasObject(id, object)) {
+          throw new ArchiveException(
+              "The restore point %s is incomplete: %s is missing or truncated. Repeat this command once the store has it, or use `verdict backup restore` with an earlier point"
+                  .formatted(point.id(), Archive.getDataPath(id, object.id())));
+        }
+      }
+    }
   }
 
   /** Returns the point at which a standby would start if the archive were closed now. */

@@ -9,6 +9,7 @@ import io.verdict.server.backup.archive.ArchiveException;
 import io.verdict.server.backup.archive.AsyncArchive;
 import io.verdict.server.backup.archive.Catalog;
 import io.verdict.server.backup.archive.Manifest;
+import io.verdict.server.backup.archive.PointId;
 import io.verdict.server.backup.archive.Promoter;
 import io.verdict.server.backup.archive.Promotion;
 import io.verdict.server.backup.archive.StandbyRegistry;
@@ -59,10 +60,14 @@ public record Failover(
                                       return checkStandby(cluster);
                                     })
                                 .thenCompose(
-                                    unused -> archiver.fenceCluster(point.origin(), NO_TIMEOUT)))
+                                    checkedId ->
+                                        archiver
+                                            .fenceCluster(point.origin(), NO_TIMEOUT)
+                                            .thenApply(unused -> checkedId)))
                     .thenCompose(
-                        unused ->
+                        checkedId ->
                             completeAfterFence(
+                                checkedId,
                                 isClosed
                                     ? Steps.completeNow()
                                     : archiver.createFinalPoint(NO_TIMEOUT))))
@@ -74,13 +79,14 @@ public record Failover(
     return findLastPoint()
         .thenCompose(this::readCluster)
         .thenCompose(this::checkStandby)
-        .thenCompose(unused -> storePromotion())
+        .thenCompose(this::storePromotion)
         .thenApply(this::checkName);
   }
 
-  private CompletableFuture<Promotion> completeAfterFence(CompletableFuture<?> finalPoint) {
+  private CompletableFuture<Promotion> completeAfterFence(
+      PointId checkedId, CompletableFuture<?> finalPoint) {
     return finalPoint
-        .thenCompose(unused -> storePromotion())
+        .thenCompose(unused -> storePromotion(checkedId))
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(
@@ -94,9 +100,9 @@ public record Failover(
     return callArchive(blocking -> new Catalog(blocking).findNewestPoint());
   }
 
-  private CompletableFuture<Promotion> storePromotion() {
+  private CompletableFuture<Promotion> storePromotion(PointId checkedId) {
     return callArchive(
-        blocking -> new Promoter(blocking).promoteStandby(standbyName), Long.MAX_VALUE);
+        blocking -> new Promoter(blocking).promoteStandby(standbyName, checkedId), Long.MAX_VALUE);
   }
 
   private Promotion checkName(Promotion promotion) {
@@ -126,14 +132,20 @@ public record Failover(
     }
   }
 
-  /** Refuses a standby unless its running and current nodes are a majority of every group. */
-  private CompletableFuture<Void> checkStandby(RestoredCluster cluster) {
+  /**
+   * Refuses a standby unless its running and current nodes are a majority of every group, and the
+   * store has the objects that they lack. Returns the restore point up to which that holds.
+   */
+  private CompletableFuture<PointId> checkStandby(RestoredCluster cluster) {
     return callArchive(blocking -> new StandbyRegistry(blocking, standbyName).listNodes())
         .thenAccept(
             nodeIds -> checkMajority(cluster, nodeIds, "has the nodes %s".formatted(nodeIds)))
-        .thenCompose(
-            unused ->
-                callArchive(blocking -> new StandbyRegistry(blocking, standbyName).writeProbe()))
+        .thenCompose(unused -> callArchive(blocking -> new Promoter(blocking).checkSelectedPoint()))
+        .thenCompose(checkedId -> probeStandby(cluster).thenApply(unused -> checkedId));
+  }
+
+  private CompletableFuture<Void> probeStandby(RestoredCluster cluster) {
+    return callArchive(blocking -> new StandbyRegistry(blocking, standbyName).writeProbe())
         .thenCompose(probeNumber -> awaitAnswers(cluster, probeNumber, getDeadlineNanos()));
   }
 

@@ -76,6 +76,16 @@ public record RestoredCluster(Manifest point, ClusterMetadata metadata, boolean 
     return deriveId(NodeIdentity.NO_NODE);
   }
 
+  /** Returns whether {@link #writeGeneration} has run on {@code disk}. It blocks. */
+  boolean hasGeneration(Disk disk) throws IOException {
+    return GenerationFile.readGeneration(disk).id() == getGenerationId();
+  }
+
+  /** Without ancestors, the restore of a trial cannot halt a node of the original cluster. */
+  void writeGeneration(Disk disk) throws IOException {
+    GenerationFile.FILE.writeRecord(disk, new Generation(getGenerationId(), List.of(), List.of()));
+  }
+
   /** Completes a directory that has its logs. It blocks. */
   void writeIdentity(Disk disk, int nodeId) throws IOException {
     Map<Integer, Long> lastTerms = new TreeMap<>();
@@ -96,8 +106,7 @@ public record RestoredCluster(Manifest point, ClusterMetadata metadata, boolean 
     BackupRuns.FILE.writeRecord(
         disk,
         new BackupRuns(metadata.getBrokers().stream().map(BrokerMetadata::incarnationId).toList()));
-    // Without ancestors, the restore of a trial cannot halt a node of the original cluster.
-    GenerationFile.FILE.writeRecord(disk, new Generation(getGenerationId(), List.of(), List.of()));
+    writeGeneration(disk);
 
     Origin origin = point.origin();
     Founding founding =

@@ -65,9 +65,11 @@ public final class StandbyNode {
     return archive
         .submitCall(blocking -> registerNode(blocking, randomBits))
         .thenCompose(
-            registration ->
-                NodeRestorer.openDirectory(
-                    archive, target, registration.origin(), registration.marker()))
+            registration -> {
+              archive.requireBackup(registration.marker().backupId());
+              return NodeRestorer.openDirectory(
+                  archive, target, registration.origin(), registration.marker());
+            })
         .thenCompose(
             opened -> {
               restorer = opened;
@@ -121,9 +123,15 @@ public final class StandbyNode {
       return CompletableFuture.failedFuture(failure);
     }
 
-    listener.onFailure(String.valueOf(damage.getMessage()));
     nextListingNanos = Long.MIN_VALUE;
-    return Steps.completeAfter(target.loop(), POLL_NANOS);
+    return archive
+        .submitCall(
+            blocking -> {
+              blocking.checkBackupId();
+              return String.valueOf(damage.getMessage());
+            })
+        .thenAccept(listener::onFailure)
+        .thenCompose(unused -> Steps.completeAfter(target.loop(), POLL_NANOS));
   }
 
   private CompletableFuture<Void> followAndAnswerProbe() {
@@ -206,12 +214,33 @@ public final class StandbyNode {
 
     return archive
         .submitCall(blocking -> blocking.readManifest(promotion.point()))
-        .thenCompose(point -> metadata.readCluster(point, promotion.isLossless()))
+        .thenCompose(
+            point ->
+                (metadata.isBeyond(point) ? new MetadataReader(archive) : metadata)
+                    .readCluster(point, promotion.isLossless()))
         .thenCompose(
             cluster ->
-                requireNonNull(restorer)
-                    .completeDirectory(cluster)
+                beginCompletion(cluster)
+                    .thenCompose(requireNonNull(restorer)::completeDirectory)
                     .thenRun(() -> promotedCluster = cluster));
+  }
+
+  /**
+   * Only a majority has answered the probe, so this node can be ahead of the promotion. The
+   * completion passes that point too, so the stored generation tells a later run that it has begun.
+   */
+  private CompletableFuture<RestoredCluster> beginCompletion(RestoredCluster cluster) {
+    boolean isBeyond = requireNonNull(restorer).isBeyond(cluster.point());
+    return archive.submitCall(
+        unused -> {
+          if (isBeyond && !cluster.hasGeneration(target.disk())) {
+            throw new ArchiveException(
+                "The standby was promoted at the restore point %s, but node %d has applied later entries, which the store has lost. Start this node with an empty data directory"
+                    .formatted(cluster.point().id(), target.nodeId()));
+          }
+          cluster.writeGeneration(target.disk());
+          return cluster;
+        });
   }
 
   private CompletableFuture<Void> delayRetry(Throwable failure) {
