@@ -97,6 +97,24 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     assertThat(otherErrors).hasSizeGreaterThan(2).containsOnly(Errors.NONE);
   }
 
+  @Test
+  void blockingCommitsSucceedWhileAnotherClientCommitsAfterEachOne() {
+    BlockingKafkaClient other = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    commitOffset(other);
+    SimulatedSocket socket = connectToCoordinator("apache-kafka-java");
+
+    for (int offset = 1; offset <= 100; offset++) {
+      commitOffset(other);
+      if (pendingHeaders.isEmpty()) {
+        sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, offset));
+      }
+      scenario.runFor(Duration.ofMillis(100));
+    }
+
+    commitOffset(other);
+    assertThat(fetchOffset(other)).isZero();
+  }
+
   /** Each of the 65 Java commits that directly follow the other client's may be a delayed one. */
   @ParameterizedTest
   @CsvSource({"apache-kafka-java, 65", "librdkafka, 0"})
