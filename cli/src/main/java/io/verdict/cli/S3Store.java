@@ -38,8 +38,11 @@ import software.amazon.awssdk.utils.Md5Utils;
 record S3Store(S3Client client, String bucket, String prefix) implements ObjectStore {
   private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
 
-  /** The SDK makes up to three attempts of a request. */
-  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
+  /**
+   * It must cover the transfer of a socket's full buffer, which shows no progress. The SDK makes up
+   * to three attempts of a request.
+   */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
 
   /** Ends a transfer that is too slow to be useful, but never stalls. */
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(10);

@@ -86,9 +86,27 @@ class S3StoreTest {
           }
         });
 
-    store.putIfAbsent("a/b", contents);
+    putWithStallTimeout(contents, Duration.ofSeconds(10));
 
     assertThat(storedBytes).hasValue(contents.length);
+  }
+
+  /** A slow link can still be sending the socket's buffer long after the last write. */
+  @Test
+  void awaitsTheResponseToABufferedUpload() throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    server.createContext(
+        "/",
+        exchange -> {
+          requestCount.incrementAndGet();
+          exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+          Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(12));
+          exchange.sendResponseHeaders(200, -1);
+        });
+
+    store.putIfAbsent("a/b", new byte[1]);
+
+    assertThat(requestCount).hasValue(1);
   }
 
   @Test
@@ -106,12 +124,16 @@ class S3StoreTest {
           exchange.sendResponseHeaders(200, -1);
         });
 
+    putWithStallTimeout(contents, timeout);
+
+    assertThat(receivedBytes).hasValue(contents.length);
+  }
+
+  private void putWithStallTimeout(byte[] contents, Duration timeout) throws IOException {
     try (S3Client client =
         createBuilder().httpClientBuilder(unused -> new StallTimeoutClient(timeout)).build()) {
       new S3Store(client, "bucket", "").putIfAbsent("a/b", contents);
     }
-
-    assertThat(receivedBytes).hasValue(contents.length);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.verdict.server.kafka.group.membership;
 import static io.verdict.server.kafka.group.GroupFixture.GROUP;
 import static io.verdict.server.kafka.group.GroupFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.server.kafka.group.GroupFixture;
 import io.verdict.server.kafka.group.GroupFixture.KafkaTransaction;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class PartitionOwnershipTest {
   private final GroupFixture fixture = new GroupFixture();
@@ -121,6 +124,23 @@ class PartitionOwnershipTest {
     slow = new Member("slow", sendHeartbeat(createHeartbeat(slow)).memberEpoch());
 
     assertThat(commitOffset(slow, 6)).isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a poll timeout after a refusal sends the requests of a resubscription",
+      withExceptions = MultipleFailuresError.class)
+  void refusesPrefetchedInputAfterASecondPollTimeout() {
+    fixture.clientSoftwareName = "apache-kafka-java";
+    sendHeartbeat(createHeartbeat(joinGroup("slow")).setMemberEpoch(-1));
+    Member slow = joinGroup("slow");
+    assertThat(commitOffset(slow, 6)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    sendHeartbeat(createHeartbeat(slow).setMemberEpoch(-1));
+    assertThat(commitOffset(Member.NONE, 20)).isEqualTo(Errors.NONE);
+
+    Errors error = commitOffset(joinGroup("slow"), 7);
+
+    assertAll(() -> assertThat(error).isEqualTo(Errors.ILLEGAL_GENERATION));
   }
 
   @Test
