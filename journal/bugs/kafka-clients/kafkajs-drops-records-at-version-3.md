@@ -3,7 +3,7 @@
 - **Found by:** an independent tester of the stock clients.
 - **Showed:** with `cluster.version.max=3`, a drain between two calls lost 4 of 24 acknowledged records. Release 0.3.0 lost none.
 - **Cause:** the [proxy](../../decisions/kafkajs-proxy.md) needed cluster version 4, and the guard of 0.3.0 was deleted.
-- **Fix:** the proxy needs only wire version 4 between the brokers. An upgraded broker now always forwards, and names a proxy unless some broker may run 0.3 (`ProxySupport`).
+- **Fix:** the proxy needs only [wire version 5](kafkajs-proxy-of-release-0.4-duplicates.md) between the brokers. An upgraded broker now always forwards, and names a proxy unless some broker may run 0.3 (`ProxySupport`).
   So a rise of the cluster version changes nothing for kafkajs. While there is no proxy, `UpgradeGuard` restores the first rule of the former guard.
 - **Cost:** at version 3, each event loop keeps a connection to every broker.
 - **Tests:** in `KafkaProxyTest`, `upgradedBrokersAreProxiesAtClusterVersion3` and `newLeaderRefusesOneRequestWhileThereIsNoProxy`.
@@ -28,3 +28,4 @@ so one refuses its part of a call after the proxy has answered another. If only 
 **Failed attempt:** proxies first began when the last broker of 0.3 stopped. The calls that this stop failed were then retried at a proxy that had answered. Without a guard, that step lost 74 and 53 records, and every variant wrote 5 to 19 idempotent records twice.
 
 The remedy remains one partition per call during that upgrade. An upgrade from 0.4 at cluster version 4 keeps the proxy throughout.
+The expected failure is `KafkaProxyTest.namesNoBrokerThatHasAnsweredForARetryWhileABrokerMayBeUnableToForward`.

@@ -10,9 +10,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Tells whether the cluster still has a broker of release 0.3, which neither forwards nor performs
- * a proxy's operations. The cluster version proves only its absence, since an operator can limit
- * it.
+ * Tells whether the cluster still has a broker that does not forward: one of release 0.3, or one of
+ * release 0.4 below cluster version 4. The cluster version proves only its absence, since an
+ * operator can limit it.
  *
  * <p>A stopped broker keeps its latest release. Otherwise proxies would begin with the last such
  * broker's stop, and the calls that this stop fails would be retried at a broker that has answered.
@@ -50,7 +50,7 @@ public final class ProxySupport {
       if (broker.alive() && broker.nodeId() != context.identity().nodeId()) {
         Connection connection = cluster.getConnection(broker.nodeId(), GroupIds.METADATA);
         if (connection != null && connection.isOpen()) {
-          supportByBrokerId.put(broker.nodeId(), connection.supportsVersion(Versions.V4));
+          supportByBrokerId.put(broker.nodeId(), connection.supportsVersion(Versions.V5));
         }
       }
     }
