@@ -6,5 +6,5 @@
   The client cannot split it, and retries it forever. Clients also fill Produce, AddPartitionsToTxn and Kafka Streams' DeleteRecords by themselves.
 - **Fix:** those four requests may name 10,000 topics, which is the limit of a cluster. Their tables never grow, so collisions take quadratic and not cubic time.
   OffsetDelete and DescribeProducers keep their limit, since their callers choose the topics and get a timeout.
-- **Cost:** a request with 10,000 deliberately colliding names occupies an event loop for up to about 0.3 s, where the former limit allowed 5 ms. A client could already send 60 of those in a row.
+- **Cost:** a request with 10,000 colliding names then [occupied an event loop for 0.35 s](repeated-topic-names-stall-event-loop.md), which has since been fixed.
 - **Test:** `CollidingKeysTest.answersARequestForTheLargestNumberOfTopics`.

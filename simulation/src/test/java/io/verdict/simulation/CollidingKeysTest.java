@@ -10,7 +10,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Sends requests whose keys collide in Kafka's hash tables. Each case takes many minutes if a table
@@ -46,23 +46,37 @@ class CollidingKeysTest {
     sendRequests(frame.flip(), 1);
   }
 
-  /** A client retries these requests unchanged, so they must admit every topic of a cluster. */
+  /**
+   * A client retries these requests unchanged, so they must admit every topic of a cluster. The
+   * repetitions take minutes if each takes quadratic time.
+   */
   @ParameterizedTest
-  @EnumSource(names = {"PRODUCE", "OFFSET_FOR_LEADER_EPOCH", "DELETE_RECORDS"})
-  void answersARequestForTheLargestNumberOfTopics(ApiKeys api) {
+  @CsvSource({
+    "PRODUCE, false",
+    "PRODUCE, true",
+    "ADD_PARTITIONS_TO_TXN, false",
+    "OFFSET_FOR_LEADER_EPOCH, false",
+    "DELETE_RECORDS, false"
+  })
+  void answersARequestForTheLargestNumberOfTopics(ApiKeys api, boolean areNamesEqual) {
     ByteBuffer frame =
         switch (api) {
           case PRODUCE -> createFrame(api, 8).putShort((short) -1).putShort((short) 1).putInt(1);
+          case ADD_PARTITIONS_TO_TXN ->
+              putCollidingName(createFrame(api, 0), 0).putLong(1).putShort((short) 0);
           default -> createFrame(api, api.oldestVersion());
         };
     frame.putInt(10_000);
     for (int index = 0; index < 10_000; index++) {
-      putCollidingName(frame, index).putInt(0);
+      putCollidingName(frame, areNamesEqual ? 0 : index).putInt(0);
     }
     if (api == ApiKeys.DELETE_RECORDS) {
       frame.putInt(30_000);
     }
-    sendRequests(frame.flip(), 1);
+    frame.flip();
+    for (int count = 0; count < 500; count++) {
+      sendRequests(frame, 1);
+    }
   }
 
   @Test
@@ -118,6 +132,7 @@ class CollidingKeysTest {
   }
 
   private void sendRequests(ByteBuffer frame, int count) {
+    responseCount = 0;
     SimulatedNode broker = scenario.cluster.brokers.get(0);
     broker
         .getLoops()

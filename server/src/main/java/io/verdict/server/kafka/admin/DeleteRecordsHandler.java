@@ -79,7 +79,7 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
     PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
     for (DeleteRecordsTopic topic : data.topics()) {
       DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult().setName(topic.name());
-      response.topics().add(topicResult);
+      KafkaTables.appendElement(response.topics(), topicResult);
       KafkaTables.reserveCapacity(topicResult.partitions(), topic.partitions().size());
       for (DeleteRecordsPartition deletion : topic.partitions()) {
         int index = deletion.partitionIndex();

@@ -5,6 +5,14 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData.AddPartitionsToTxnTopicResult;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.utils.internals.ImplicitLinkedHashCollection;
 import org.apache.kafka.common.utils.internals.ImplicitLinkedHashCollection.Element;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +46,45 @@ public final class KafkaTables {
       ImplicitLinkedHashCollection<E> table,
       Function<@Nullable String, E> setName,
       @Nullable String name) {
-    table.add(setName.apply(String.valueOf((char) table.size())));
-    var unused = setName.apply(name);
+    appendWithName(table, setName.apply(name), setName, name);
+  }
+
+  /**
+   * Adds to a list, or to a table with reserved capacity. The topics of the APIs that admit all of
+   * a cluster's topics are added as by {@link #appendByName}.
+   */
+  public static <E> void appendElement(Collection<E> elements, E element) {
+    if (element instanceof TopicProduceData topic) {
+      Uuid topicId = topic.topicId();
+      appendWithName(elements, element, topic.setTopicId(Uuid.ZERO_UUID)::setName, topic.name());
+      topic.setTopicId(topicId);
+    } else if (element instanceof TopicProduceResponse topic) {
+      Uuid topicId = topic.topicId();
+      appendWithName(elements, element, topic.setTopicId(Uuid.ZERO_UUID)::setName, topic.name());
+      topic.setTopicId(topicId);
+    } else if (element instanceof AddPartitionsToTxnTopic topic) {
+      appendWithName(elements, element, topic::setName, topic.name());
+    } else if (element instanceof AddPartitionsToTxnTopicResult topic) {
+      appendWithName(elements, element, topic::setName, topic.name());
+    } else if (element instanceof OffsetForLeaderTopic topic) {
+      appendWithName(elements, element, topic::setTopic, topic.topic());
+    } else if (element instanceof OffsetForLeaderTopicResult topic) {
+      appendWithName(elements, element, topic::setTopic, topic.topic());
+    } else if (element instanceof DeleteRecordsTopicResult topic) {
+      appendWithName(elements, element, topic::setName, topic.name());
+    } else {
+      elements.add(element);
+    }
+  }
+
+  private static <E> void appendWithName(
+      Collection<E> elements,
+      E element,
+      Function<@Nullable String, ?> setName,
+      @Nullable String name) {
+    var unused = setName.apply(String.valueOf((char) elements.size()));
+    elements.add(element);
+    unused = setName.apply(name);
   }
 
   /** Empties a list or a table, and returns its elements, which another table may then take. */
@@ -62,8 +107,8 @@ public final class KafkaTables {
     if (elements instanceof ImplicitLinkedHashCollection<?> table) {
       List<E> present = elements.isEmpty() ? List.of() : takeElements(elements);
       reserveCapacity(table, present.size() + added.size());
-      elements.addAll(present);
+      present.forEach(element -> appendElement(elements, element));
     }
-    elements.addAll(added);
+    added.forEach(element -> appendElement(elements, element));
   }
 }

@@ -30,7 +30,7 @@ public final class PartitionResults {
         var partition = new AddPartitionsToTxnPartitionResult().setPartitionErrorCode(error.code());
         KafkaTables.appendByIndex(result.resultsByPartition(), partition::setPartitionIndex, index);
       }
-      response.resultsByTopicV3AndBelow().add(result);
+      KafkaTables.appendElement(response.resultsByTopicV3AndBelow(), result);
     }
     return response;
   }
@@ -48,7 +48,7 @@ public final class PartitionResults {
         KafkaTables.appendByIndex(
             result.partitions(), partition::setPartitionIndex, requested.partitionIndex());
       }
-      response.topics().add(result);
+      KafkaTables.appendElement(response.topics(), result);
     }
     return response;
   }

@@ -118,7 +118,7 @@ final class RequestDenial {
       }
       elements.remove(element);
     }
-    elements.addAll(permittedElements);
+    KafkaTables.addElements(elements, permittedElements);
     request.setResponseEditor(
         response -> KafkaTables.addElements(api.getResults().apply(response), deniedResults));
     handler.handleRequest(request, data);

@@ -54,7 +54,7 @@ public final class RequestReader extends ByteBufferAccessor {
 
   /**
    * The limit on a cluster's topics, for the requests that a client fills by itself and cannot
-   * split. Their hash tables must never grow, also in a denial.
+   * split. Their hash tables must be filled by {@link KafkaTables}, also in a denial.
    */
   private static final int MAX_TOPIC_COUNT = 10_000;
 

@@ -40,7 +40,7 @@ final class OffsetForLeaderEpochHandler implements ApiHandler<OffsetForLeaderEpo
     for (OffsetForLeaderTopic topic : data.topics()) {
       OffsetForLeaderTopicResult topicResult =
           new OffsetForLeaderTopicResult().setTopic(topic.topic());
-      response.topics().add(topicResult);
+      KafkaTables.appendElement(response.topics(), topicResult);
       for (OffsetForLeaderPartition query : topic.partitions()) {
         int groupId =
             new PartitionKey(topic.topic(), query.partition()).findGroupId(loop.getMetadata());

@@ -112,7 +112,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
     for (TopicProduceData topic : data.topicData()) {
       TopicProduceResponse topicResponse =
           new TopicProduceResponse().setName(topic.name()).setTopicId(topic.topicId());
-      response.responses().add(topicResponse);
+      KafkaTables.appendElement(response.responses(), topicResponse);
       for (PartitionProduceData partition : topic.partitionData()) {
         PartitionProduceResponse target =
             new PartitionProduceResponse().setIndex(partition.index());
