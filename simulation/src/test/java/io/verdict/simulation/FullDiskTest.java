@@ -1,5 +1,6 @@
 package io.verdict.simulation;
 
+import io.verdict.server.health.Problem;
 import static io.verdict.simulation.BlockingKafkaClient.createFirstProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -257,6 +258,20 @@ class FullDiskTest {
 
     var actual = listReplicaIds(larger);
     assertAll(() -> assertThat(actual).doesNotContain(larger.cluster.brokers.get(0).getNodeId()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no node reports a waiting drain to the survey",
+      withExceptions = MultipleFailuresError.class)
+  void healthNamesTheBrokerWhoseDrainWaits() {
+    Scenario larger = startDrainBesideAFullReplica();
+    int drainedId = larger.cluster.brokers.get(0).getNodeId();
+    assertThat(listReplicaIds(larger)).contains(drainedId);
+
+    List<Problem> problems = HealthSurveyTest.findProblems(larger);
+
+    assertAll(() -> assertThat(problems).extracting(Problem::nodeId).contains(drainedId));
   }
 
   @ParameterizedTest

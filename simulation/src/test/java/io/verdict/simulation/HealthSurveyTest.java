@@ -34,7 +34,7 @@ class HealthSurveyTest {
               : 0;
         });
 
-    assertThat(findProblems()).isEmpty();
+    assertThat(findProblems(scenario)).isEmpty();
   }
 
   @Test
@@ -45,14 +45,14 @@ class HealthSurveyTest {
     scenario.network.partitionHosts(hosts.subList(1, 2), hosts.subList(2, 3));
     scenario.runFor(Duration.ofSeconds(3));
 
-    assertThat(findProblems()).extracting(Problem::kind).contains(Problem.Kind.NO_QUORUM);
+    assertThat(findProblems(scenario)).extracting(Problem::kind).contains(Problem.Kind.NO_QUORUM);
   }
 
   @Test
   void reportsGroupsBetweenTwoLeaders() {
     Resolver client = new Resolver(scenario.context, scenario.cluster, "health");
     scenario.runFor(Duration.ofSeconds(1));
-    assertThat(findProblems(client)).isEmpty();
+    assertThat(findProblems(scenario, client)).isEmpty();
     scenario.simulation.setInterceptor(
         (source, target, message) ->
             message instanceof RaftMessage.Vote ? SimulatedNetwork.Interceptor.DROP : 0);
@@ -60,16 +60,16 @@ class HealthSurveyTest {
     // The client's evidence of each quorum outlasts this.
     scenario.runFor(Duration.ofMillis(100));
 
-    assertThat(findProblems(client))
+    assertThat(findProblems(scenario, client))
         .extracting(problem -> problem.kind().getStatus())
         .contains(Problem.Status.DEGRADED);
   }
 
-  private List<Problem> findProblems() {
-    return findProblems(new Resolver(scenario.context, scenario.cluster, "health"));
+  static List<Problem> findProblems(Scenario scenario) {
+    return findProblems(scenario, new Resolver(scenario.context, scenario.cluster, "health"));
   }
 
-  private List<Problem> findProblems(Resolver client) {
+  private static List<Problem> findProblems(Scenario scenario, Resolver client) {
     // The response timeout is in real time, and every node answers.
     CompletableFuture<ClusterSurvey> survey =
         new SurveyCollector(client.admin, Duration.ofMinutes(5)).collectSurvey();

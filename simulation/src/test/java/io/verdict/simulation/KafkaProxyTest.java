@@ -1,5 +1,9 @@
 package io.verdict.simulation;
 
+import io.verdict.protocol.metadata.AdminOperation.DrainBroker;
+import org.opentest4j.MultipleFailuresError;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -17,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.IsolationLevel;
@@ -107,7 +112,36 @@ class KafkaProxyTest {
   void namesTheLeadersWhileABrokerMayBeUnableToForward() {
     startClusterWithBrokerOfUnknownRelease();
 
-    assertThat(client.listLeaderIds()).hasSizeGreaterThan(1).doesNotContain(-1);
+    List<Integer> expectedIds =
+        IntStream.of(scenario.cluster.getMetadata().getTopic(PARTITION.topic()).groupIds())
+            .mapToObj(id -> scenario.cluster.findLeader(id).getNodeId())
+            .toList();
+    assertThat(Set.copyOf(expectedIds)).hasSizeGreaterThan(1);
+    assertThat(client.listLeaderIdsByPartition()).isEqualTo(expectedIds);
+  }
+
+  /** kafkajs retries a call only at the brokers that have not answered it. */
+  @Test
+  @ExpectedToFail(
+      value = "kafkajs-drops-records-at-version-3: there is no proxy beside an old broker",
+      withExceptions = MultipleFailuresError.class)
+  void namesNoBrokerThatHasAnsweredForARetryWhileABrokerMayBeUnableToForward() {
+    startClusterWithBrokerOfUnknownRelease();
+    List<Integer> firstLeaderIds = client.listLeaderIdsByPartition();
+    int drainedId = firstLeaderIds.get(0);
+    List<Integer> answeringIds = firstLeaderIds.stream().filter(id -> id != drainedId).toList();
+
+    scenario.performOperation(new DrainBroker(drainedId, /* draining= */ true));
+    scenario.runFor(ofSeconds(10));
+
+    List<Integer> laterLeaderIds = client.listLeaderIdsByPartition();
+    List<Integer> retryIds =
+        IntStream.range(0, firstLeaderIds.size())
+            .filter(index -> firstLeaderIds.get(index) == drainedId)
+            .mapToObj(laterLeaderIds::get)
+            .toList();
+    assertThat(retryIds).doesNotContain(-1).anyMatch(id -> id != drainedId);
+    assertAll(() -> assertThat(retryIds).noneMatch(answeringIds::contains));
   }
 
   /** Otherwise the retry of the call's other parts would skip this broker. */
@@ -454,11 +488,14 @@ class KafkaProxyTest {
     }
 
     List<Integer> listLeaderIds() {
+      return listLeaderIdsByPartition().stream().distinct().toList();
+    }
+
+    List<Integer> listLeaderIdsByPartition() {
       var request = new MetadataRequest.Builder(List.of(PARTITION.topic()), false).build((short) 6);
       return ((MetadataResponse) exchangeRequest(request))
           .data().topics().find(PARTITION.topic()).partitions().stream()
               .map(MetadataResponsePartition::leaderId)
-              .distinct()
               .toList();
     }
 

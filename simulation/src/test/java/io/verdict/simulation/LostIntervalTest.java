@@ -1,5 +1,9 @@
 package io.verdict.simulation;
 
+import static java.util.Objects.requireNonNull;
+import org.opentest4j.MultipleFailuresError;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.ErrorCode;
@@ -72,6 +76,30 @@ class LostIntervalTest {
 
     clients.assertError(clients.admin.resolveOutcomeAsync(lost), ErrorCode.OUTCOME_LOST);
     assertEveryIntervalStartsShortlyBefore(commitMillis);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "lost-interval-omits-lost-commits: the interval is in the controllers' time",
+      withExceptions = MultipleFailuresError.class)
+  void coversTheCommitsOfControllersWhoseClocksAreFast() {
+    var producer = clients.openProducer(null);
+    cluster.controllers.forEach(node -> node.getProcess().stepWallClock(Duration.ofMinutes(5)));
+    scenario.runFor(Duration.ofSeconds(30));
+    ClusterCopy copies = ClusterCopy.copyNodes(scenario);
+    cluster.startNodes();
+    scenario.runFor(Duration.ofSeconds(5));
+    long commitMillis = clients.getNow().toEpochMilli();
+    TransactionHandle lost = clients.commitNewKey(producer, "lost");
+    scenario.runFor(Duration.ofSeconds(5));
+
+    copies.replaceDisks(cluster.nodes);
+    cluster.startNodes();
+    scenario.runFor(Duration.ofSeconds(15));
+
+    clients.assertError(clients.admin.resolveOutcomeAsync(lost), ErrorCode.OUTCOME_LOST);
+    long startMillis = requireNonNull(clients.getLoss().getUnacknowledgedInterval()).startMillis();
+    assertAll(() -> assertThat(startMillis).isLessThanOrEqualTo(commitMillis));
   }
 
   private void assertEveryIntervalStartsShortlyBefore(long commitMillis) {

@@ -1,5 +1,8 @@
 package io.verdict.simulation;
 
+import org.opentest4j.MultipleFailuresError;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -36,6 +39,19 @@ class MixedRoleMemoryTest {
     }
 
     assertThat(FIXED_BYTES + admittedBytes).isLessThanOrEqualTo(HEAP_BYTES / 8 * 5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each leader admits replicated state by its own total, not by its followers'",
+      withExceptions = MultipleFailuresError.class)
+  void stateThatDifferentLeadersAdmitFitsTheirCommonFollower() {
+    SimulatedCluster cluster = startCluster(3, 7, 0);
+
+    long admittedBytes =
+        BROKER_USES.stream().mapToLong(use -> getMaxAvailableBytes(cluster.brokers, use)).sum();
+
+    assertAll(() -> assertThat(admittedBytes).isLessThanOrEqualTo(HEAP_BYTES / 8 * 5));
   }
 
   @ParameterizedTest

@@ -453,6 +453,23 @@ class ListenerErrorHandlerTest {
 
   @Test
   void skipsNoRecordInAConstructedContainerWithVerdictsProcessor() throws InterruptedException {
+    runConstructedContainer(new VerdictAfterRollbackProcessor<>());
+    assertThat(fixture.outputValues).isEqualTo(ALL_OUTPUT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the starter cannot tell Spring's default processor from a chosen one",
+      withExceptions = MultipleFailuresError.class)
+  void skipsNoRecordInAConstructedContainerWithTheDefaultProcessor() throws InterruptedException {
+    runConstructedContainer(/* processor= */ null);
+    assertThat(fixture.outputValues).contains("order-0", "order-2");
+    assertAll(() -> assertThat(fixture.outputValues).isEqualTo(ALL_OUTPUT));
+  }
+
+  private void runConstructedContainer(
+      @Nullable VerdictAfterRollbackProcessor<Object, Object> processor)
+      throws InterruptedException {
     fixture.startContext();
     var properties = new ContainerProperties(TOPIC);
     properties.setGroupId(LISTENER_ID);
@@ -461,11 +478,12 @@ class ListenerErrorHandlerTest {
     var container =
         new ConcurrentMessageListenerContainer<Object, Object>(
             fixture.factory.getConsumerFactory(), properties);
-    container.setAfterRollbackProcessor(new VerdictAfterRollbackProcessor<>());
+    if (processor != null) {
+      container.setAfterRollbackProcessor(processor);
+    }
     container.start();
     fixture.waitForInputEnd();
     container.stop();
-    assertThat(fixture.outputValues).isEqualTo(ALL_OUTPUT);
   }
 
   @Test

@@ -1,5 +1,8 @@
 package io.verdict.server.partition;
 
+import org.opentest4j.MultipleFailuresError;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.ErrorCode;
@@ -152,6 +155,27 @@ class PartitionMemoryTest {
     assertThat(transactions)
         .extracting(transaction -> transaction.error)
         .containsOnly(ErrorCode.NONE, ErrorCode.WRITE_REJECTED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a transaction with under 16 replicas on an event loop does not count as wide",
+      withExceptions = MultipleFailuresError.class)
+  void transactionsOfMediumWidthLeaveRoomForOthers() {
+    fixture.restartWithLimit(MemoryUse.OPEN_TRANSACTIONS, 400L * StateAccount.TRANSACTION_BYTES);
+    int[] groupIds = createTopic(15);
+    List<WideTransaction> transactions = new ArrayList<>();
+    for (int producerId = 100; producerId < 130; producerId++) {
+      transactions.add(new WideTransaction(producerId, groupIds));
+    }
+    for (int round = 0; round < groupIds.length; round++) {
+      transactions.forEach(WideTransaction::writeNextPartition);
+    }
+    assertThat(transactions).allMatch(transaction -> transaction.error == ErrorCode.OVERLOADED);
+
+    ErrorCode error = producer.sendAndWait(producer.createWrite("small")).error();
+
+    assertAll(() -> assertThat(error).isEqualTo(ErrorCode.NONE));
   }
 
   /** Writes to each partition in turn, and retries OVERLOADED. */
