@@ -2,6 +2,7 @@ package io.verdict.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
@@ -39,6 +40,8 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * An online backup through failures of its archiver and its store, and the restore of its points.
@@ -353,6 +356,30 @@ class BackupArchiveTest extends BackupFixture {
             () -> RestoredBackup.restoreNode(scenario, store, expired, cluster.nodes.get(0)))
         .hasMessageContaining("have expired");
     assertThat(readRecords(startCopy(catalog.findPoint(Instant.MAX)), TOPIC)).hasSize(36);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the archiver does not report a failed deletion to the cluster",
+      withExceptions = MultipleFailuresError.class)
+  void healthReportsAFailingDeletionOfAnExpiredChain() {
+    var undeletableStore =
+        MemoryArchiveStore.interceptCalls(
+            store,
+            (methodName, objectName) -> {
+              if (methodName.equals("deleteDirectory")) {
+                throw new IOException("The deletion is denied");
+              }
+            });
+    archiver = new SimulatedArchiver(scenario.context, cluster, undeletableStore, "archiver");
+    commitKey(TOPIC, "first");
+    var unused = archiver.startRun(INTERVAL, /* retention= */ Duration.ofSeconds(10));
+    scenario.runFor(Duration.ofMinutes(1));
+    assertThat(archiver.failures).anyMatch(failure -> failure.contains("The deletion is denied"));
+
+    var problems = HealthSurveyTest.findProblems(scenario);
+
+    assertAll(() -> assertThat(problems).isNotEmpty());
   }
 
   @Test

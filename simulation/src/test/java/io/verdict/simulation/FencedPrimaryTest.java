@@ -2,6 +2,7 @@ package io.verdict.simulation;
 
 import static io.verdict.simulation.BlockingKafkaClient.createFirstProduce;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
@@ -18,6 +19,7 @@ import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -29,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** What a fenced primary still does, and what becomes of the work that was open at its fence. */
 class FencedPrimaryTest extends BackupFixture {
@@ -200,6 +203,27 @@ class FencedPrimaryTest extends BackupFixture {
     assertThat(
             KafkaRequests.getCommittedOffset(callGroup(KafkaRequests.createOffsetFetch(GROUP_ID))))
         .isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "fenced-primary-applies-fence-inconsistently: a fence forbids the offsets topic",
+      withExceptions = MultipleFailuresError.class)
+  void namesACoordinatorForTheClustersFirstGroup() {
+    assertThat(cluster.getMetadata().getTopic(OffsetsTopic.NAME)).isNull();
+    standby.promoteStandby(/* isPlanned= */ true);
+    SimulatedNode broker = cluster.brokers.get(0);
+    var request =
+        new FindCoordinatorRequestData()
+            .setKeyType(CoordinatorType.GROUP.id())
+            .setCoordinatorKeys(List.of(GROUP_ID));
+    // The first request starts the creation of the offsets topic.
+    var unused = kafka.callNode(broker, request);
+    scenario.runFor(Duration.ofSeconds(10));
+
+    Errors error = kafka.callNode(broker, request);
+
+    assertAll(() -> assertThat(error).isEqualTo(Errors.NONE));
   }
 
   private AbstractResponse callGroup(ApiMessage request) {

@@ -1,6 +1,5 @@
 package io.verdict.simulation;
 
-import io.verdict.server.health.Problem;
 import static io.verdict.simulation.BlockingKafkaClient.createFirstProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.transaction.Shards;
+import io.verdict.server.health.Problem;
 import io.verdict.testkit.history.Event;
 import io.verdict.testkit.history.Event.Api;
 import io.verdict.testkit.history.Event.Result;

@@ -1,11 +1,9 @@
 package io.verdict.simulation;
 
-import org.opentest4j.MultipleFailuresError;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import static org.junit.jupiter.api.Assertions.assertAll;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.server.coordinator.store.ShardMemory;
 import io.verdict.server.runtime.MemoryBudget;
@@ -16,6 +14,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A node with both roles cannot refuse the state that leaders with other state admit for it. */
 class MixedRoleMemoryTest {

@@ -1,9 +1,7 @@
 package io.verdict.server.partition;
 
-import org.opentest4j.MultipleFailuresError;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.BrokerMessage.Write;
@@ -21,6 +19,8 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Whatever producers send, a broker refuses the excess of its budgets, and frees them later. */
 class PartitionMemoryTest {

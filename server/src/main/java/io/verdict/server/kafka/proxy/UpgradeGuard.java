@@ -7,9 +7,9 @@ import io.verdict.server.runtime.LoopContext;
 import java.util.Arrays;
 
 /**
- * Makes kafkajs drop fewer records while brokers of earlier releases name the real leaders to it. Its
- * retry skips each broker that has answered, so a broker that may have become a leader refuses a
- * connection's next Produce request, as release 0.3 does. It cannot withdraw an earlier answer.
+ * Makes kafkajs drop fewer records while brokers of earlier releases name the real leaders to it.
+ * Its retry skips each broker that has answered, so a broker that may have become a leader refuses
+ * a connection's next Produce request, as release 0.3 does. It cannot withdraw an earlier answer.
  */
 final class UpgradeGuard implements ClusterView.Listener {
   private final LoopContext context;
