@@ -8,6 +8,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 | `decisions/` | One file for each design decision: the problem, the options with their numbers, and the choice |
 | `experiments/` | Measurements and comparisons |
 | `bugs/AREA/` | One file for each bug: its trigger, cause and fix |
+| [`reproductions/`](reproductions/README.md) | Testers' scripts that show bugs on real processes |
 
 ## Decisions
 
@@ -61,6 +62,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Load is not failure](decisions/load-is-not-failure.md)
 - [A manual for a newcomer](decisions/manual.md)
 - [Memory budgets](decisions/memory-budgets.md)
+- [Messages whose size depends on users' data](decisions/message-sizes.md)
 - [Native client](decisions/native-client.md)
 - [Recovery is offline](decisions/offline-recovery.md)
 - [An offset commit is stored or it fails](decisions/offset-commits.md)
