@@ -10,6 +10,8 @@ import io.verdict.client.Transaction;
 import io.verdict.protocol.metadata.AdminOperation.CreateTopic;
 import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.transaction.Handle;
+import io.verdict.server.coordinator.CoordinatorConfig;
+import io.verdict.server.node.ComponentConfigs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -179,6 +181,40 @@ class FencedPrimaryTest extends BackupFixture {
     var resolution = clients.admin.resolveOutcomeAsync(undecided);
     scenario.runFor(Duration.ofMinutes(2));
     assertThat(resolution).isCompletedExceptionally();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "fenced-primary-answers-key-handle-without-retaining: only the standby's keys expire",
+      withExceptions = MultipleFailuresError.class)
+  void answerToAKeyHandleOutlastsAKeyRetentionOfTheStandby() {
+    Handle handle = clients.createKeyHandle("kept");
+    standby.promoteStandby(/* isPlanned= */ true);
+    assertThat(clients.resolveHandle(handle)).isInstanceOf(Committed.class);
+    standby.waitForPromotion();
+    Scenario promoted = RestoredBackup.createStoppedScenario(scenario.context, cluster.plan);
+    ComponentConfigs base = cluster.plan.components();
+    CoordinatorConfig coordinator =
+        new CoordinatorConfig(
+            /* keyRetention= */ Duration.ofMinutes(1),
+            /* resolveWindow= */ Duration.ofMinutes(1),
+            base.coordinator().producerIdleTimeout(),
+            base.coordinator().maxOpenProducers(),
+            base.coordinator().maxPendingRequests(),
+            base.coordinator().logRetentionBytes());
+    ComponentConfigs expiring =
+        new ComponentConfigs(
+            base.storage(), base.raft(), base.controller(), coordinator, base.broker());
+    promoted.cluster.nodes.forEach(node -> node.setComponents(expiring));
+    standby.replaceCluster(promoted);
+    promoted.runFor(Duration.ofMinutes(6));
+
+    OutcomeClients promotedClients = new OutcomeClients(promoted);
+    var resolution = promotedClients.admin.resolveOutcomeAsync(handle);
+    promoted.waitUntil(Duration.ofSeconds(30), resolution::isDone);
+
+    assertAll(
+        () -> assertThat(resolution).isCompletedWithValueMatching(Committed.class::isInstance));
   }
 
   @Test
