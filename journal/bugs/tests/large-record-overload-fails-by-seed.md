@@ -1,6 +1,6 @@
 # The overload test with large records failed for one commit in six
 
-- **Found by:** a run of the full test suite.
+- **Found by:** a run of that test during the bug round.
 - **Showed:** `LoadSimulationTest.keepsItsGoodputUnderOverloadWithLargeRecords` failed, because a second after the overload's first had a commit p99 above 500 ms.
 - **Cause:** about 6% of the seeds exceed that limit, in release 0.4.0 too. Any change of the code redraws the seeds, so one of three fixed seeds fails for 17% of the commits.
 - **Fix:** only the test changed. **The product still exceeds the limit in those seeds.** The test runs seeds 1 to 200, of which at most 22 may exceed it. Every seed keeps the other assertions.
@@ -25,7 +25,7 @@ No run broke another assertion that it evaluated. The highest p99 of the overloa
 
 ## What the slow calls wait for
 
-A second has about 55 simulated commits, so its p99 is the second slowest call. Of the 164 failures in complete runs, 148 were in the overload's second second.
+A second has about 55 simulated commits, so its p99 is the second slowest call. Of the 164 failures in complete runs, 147 were in the overload's second second.
 In message traces of seven seeds, nearly all slow calls had begun in the first 700 ms of the overload, and were answered just after the first second's end. So they are the tail of
 [the known excess at the onset](../../decisions/credits.md#two-marginal-cases). Such a call spends 300 to 600 ms in the cluster's queues, and one or more of these add to that:
 
