@@ -90,7 +90,8 @@ final class BlockerSelector {
       return Map.of(); // A backlog of commits ends by itself, and is not worth a complete scan.
     }
     Map<PartitionTransaction, Obstacle> selected = new LinkedHashMap<>();
-    int freeCount = exceedsScanLimit ? 0 : context.deferrals().getAvailableDeferralCount();
+    // The rate limit aborts nothing, because a light load of slow transactions can exhaust it.
+    int freeCount = exceedsScanLimit ? 0 : context.deferrals().getFreeBlockerCount();
     boolean followsExemptBlocker = false;
     for (List<PartitionTransaction> transactions : groupBlockers(openTransactions, isInDeferral)) {
       PartitionTransaction first = transactions.get(0);

@@ -120,11 +120,6 @@ public final class DeferralScheduler {
     return Math.max(share, MIN_BLOCKERS_PER_LOOP) - blockerCount;
   }
 
-  /** Returns how many transactions both limits admit now. */
-  int getAvailableDeferralCount() {
-    return Math.min((int) availableCount, getFreeBlockerCount());
-  }
-
   long getDecisionReadTimeoutNanos() {
     return Math.max(getTiming().getDecisionReadTimeoutNanos(), getSlowTransactionNanos());
   }

@@ -3,6 +3,7 @@ package io.verdict.server.partition.deferral;
 import static io.verdict.server.partition.BrokerFixture.GROUP_ID;
 import static io.verdict.server.partition.BrokerFixture.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.BrokerMessage.Write;
@@ -17,6 +18,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Readers pass one producer's open transactions, or those are aborted, however many they are. */
 class ManyBlockersTest {
@@ -150,6 +153,39 @@ class ManyBlockersTest {
     slowProducer.pingForMillis(2_000);
 
     assertThat(fixture.getLeader().getLastStableOffset()).isEqualTo(transactionCount + 1);
+  }
+
+  @Test
+  void rateLimitOnDeferralsAbortsNoTransaction() {
+    exhaustDeferralBurst();
+
+    assertThat(shard.abortReasons).doesNotContainValue(AbortReason.TIMED_OUT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only writes refill the rate limit on deferrals, so a light load can exhaust it",
+      withExceptions = MultipleFailuresError.class)
+  void readersPassALightLoadOfSlowTransactions() {
+    exhaustDeferralBurst();
+
+    List<String> values = fixture.readValues();
+    assertAll(() -> assertThat(values).endsWith("fast4"));
+  }
+
+  /** The last round's transactions exceed what remains of the burst, and stay open for 12 s. */
+  private void exhaustDeferralBurst() {
+    fixture.restartWithProductionStorage();
+    List<Write> writes = List.of();
+    for (int round = 0; round < 5; round++) {
+      writes.forEach(write -> shard.pushOutcome(write.transactionId(), false));
+      slowProducer.pingForMillis(250);
+      writes = writeTransactions(/* count= */ 1_000);
+      otherProducer.commitValues("fast" + round);
+      slowProducer.pingForMillis(1_000);
+    }
+    slowProducer.pingForMillis(11_000);
+    assertThat(fixture.readValues()).contains("fast3");
   }
 
   private List<Write> writeTransactions(int count) {
