@@ -86,7 +86,7 @@ class S3StoreTest {
           }
         });
 
-    putWithStallTimeout(contents, Duration.ofSeconds(10));
+    store.putIfAbsent("a/b", contents);
 
     assertThat(storedBytes).hasValue(contents.length);
   }

@@ -13,7 +13,7 @@ import java.util.List;
 public final class Decisions {
   /** The only cause for which a partition reports TIMED_OUT before the transaction's deadline. */
   public static final String BLOCKING_TIMEOUT_DETAIL =
-      "The transaction held back other producers' records beyond the brokers' transaction.blocking.timeout.ms. Readers cannot pass a transaction once its producer has ended a later one in the same partition, so use a separate producer for long transactions";
+      "The transaction held back other producers' records beyond the brokers' transaction.blocking.timeout.ms. Readers cannot pass a transaction once its producer has ended a later one in the same partition, so use a separate producer for long transactions. Nor can they pass too many or too large open transactions";
 
   public static final String EXPIRED_DETAIL =
       "The key is older than the retention horizon or the declared cutover, or its handle is older than the resolve window, and no commit of it is stored; it may have been committed (EXPIRED)";
