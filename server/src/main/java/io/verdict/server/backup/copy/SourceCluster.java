@@ -114,6 +114,18 @@ public final class SourceCluster implements AutoCloseable {
         LogPages.class);
   }
 
+  /** Fails unless the cluster is reachable, and lets this client copy it. */
+  CompletableFuture<LogPages> checkAccess() {
+    return findMetadataLeader()
+        .thenCompose(
+            leaderId ->
+                sendRequest(
+                    leaderId,
+                    GroupIds.METADATA,
+                    requestId -> new ReadLogs(requestId, List.of()),
+                    LogPages.class));
+  }
+
   /** Returns a few connected nodes of {@code cut}, the leaders of its first groups. */
   List<Incarnation> listIncarnations(Cut cut) {
     return cut.groups().stream()
