@@ -5,12 +5,15 @@
 - **Cause:** the archiver compared only indexes and terms, which the second history used again.
 - **Fix:** a manifest has checksums of the last 32 to 64 entries of each shard and the metadata. The archiver compares them whenever its cut comes over a new connection, and a new chain also compares those of its predecessor.
   After its reads, a round confirms that the cut's connection is still open, so no round spans a rollback. Nodes of 0.4.0 need no change for this.
-- **Rejected:** a checksum of only the last entry, since two idle shards can log the same log time at one index. Refusing a cluster whose compared entries are deleted would, by itself, end the backup after every long outage of the archiver.
-- **Second case:** retention deleted the compared entries before the archiver returned, and the chain still joined both histories.
-- **Second fix:** a manifest names the incarnation ids of up to eight nodes. If a compared entry is deleted, the archiver continues only if one of those processes still runs, because a rollback stops every node. Otherwise it refuses the cluster.
-- **Rejected for it:** starting a new chain. A standby follows a new chain on top of its logs and key stores, so it would join the histories instead.
-  A random id for each term in a shard's state would refuse fewer clusters, but changes the state log, and protects no cluster of version 4.
-- **Not covered:** a rollback directly after a manifest of 0.4.0, which has no checksums. Only the terms are compared then.
-- **Cost:** one round trip and about 500 bytes for each point. A failover of the metadata leader repeats the running round.
-  A backup needs a new URL if the named nodes all restart during an outage of the archiver that exceeds a shard's retention, even without a rollback.
-- **Test:** in `BackupContinuityTest`, `refusesAClusterOnlyIfItWasRolledBack`, `refusesARolledBackClusterInANewChain`, `refusesARolledBackClusterAfterALongOutageOfTheArchiver` and `continuesAfterALongOutageOfTheArchiverIfOneNodeHasKeptRunning`.
+- **Rejected:** a checksum of only the last entry, since two idle shards can log the same log time at one index. Refusing a cluster whose compared entries are deleted would end the backup after every long outage of the archiver.
+- **Not covered:** a rollback after which retention deletes all those entries before the archiver returns, and one directly after a manifest of 0.4.0. Only the terms are compared then.
+  `BackupContinuityTest.refusesARolledBackClusterAfterALongOutageOfTheArchiver` shows the first, and is expected to fail. A fix needs each shard to keep a random id and the first index of its recent terms in its state.
+- **Cost:** one round trip and about 400 bytes for each point. A failover of the metadata leader repeats the running round.
+- **Test:** `BackupContinuityTest.refusesAClusterOnlyIfItWasRolledBack` and `refusesARolledBackClusterInANewChain`.
+
+## A withdrawn fix for deleted entries
+
+Each manifest named up to eight running processes. If a compared entry was deleted, the archiver continued only if one of them still ran, since a rollback stops every node. That passed the expected failure.
+But it also ended backups without any rollback. A tester stopped and started a cluster with over 1 MiB of metadata beside a running archiver, and `BackupCutTest` showed the same under ordinary crashes with a short retention.
+It broke a promise within the fault model to guard a case outside it, so it was reverted. Starting a new chain instead is unsafe, because a standby would follow it on top of its logs.
+A proof that survives retention is still to be tried: a random id for each term in a shard's state, or the outcome of the manifest's last commit.

@@ -10,3 +10,5 @@ other (a regression: no backup is possible, where 0.4.0 makes one)
 - **Observed:** exit code 1 after 72 s: "The request has made no progress for 10000 ms (SDK Attempt Count: 3): Read timed out".
 - **Repeats:** 2 of 2 on 46112e30. It passes at 400 kB/s and 2 MB/s (CONTROL=1), and release 0.4.0 passes at 250 kB/s in 32 s.
 - **Possible fix:** after the body's last byte, allow at least the former 30 s, or a time that grows with the body's size.
+- **Without a local relay:** over a veth pair with `tbf rate 1mbit latency 2s`, the send buffer grew to 2 MB, and the upload was restarted just before its end. `create` had not ended after 130 and 150 s (2 of 2). Release 0.4.0 took 61 s.
+- **Fixed** by 876dd7b0 (30 s again): on 711d1863 the script and the veth case pass.

@@ -11,7 +11,6 @@ import java.util.List;
  * @param groups those of the cut, by ascending id
  * @param objects the new objects. One group's pieces are in their order
  * @param digests of the last entries of the shards and the metadata. Release 0.4 wrote none
- * @param incarnations some processes of the cluster that ran during the round
  */
 public record Manifest(
     PointId id,
@@ -21,11 +20,7 @@ public record Manifest(
     List<Integer> controllerIds,
     List<GroupCopy> groups,
     List<DataObject> objects,
-    @TaggedField(0) List<LogDigest> digests,
-    @TaggedField(1) List<Incarnation> incarnations) {
-  /** One run of a node's process. */
-  public record Incarnation(int nodeId, long incarnationId) {}
-
+    @TaggedField(0) List<LogDigest> digests) {
   /** The ordinal is stored. */
   public enum Kind {
     /** The chain lacks a part of this round's cut. */

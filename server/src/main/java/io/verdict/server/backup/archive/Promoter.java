@@ -141,7 +141,6 @@ public record Promoter(Archive archive) {
               List.of(),
               List.of(),
               List.of(),
-              List.of(),
               List.of()),
           /* isCompressed= */ false);
       last = archive.findLastManifest(chain);

@@ -192,7 +192,10 @@ public final class Archiver {
     // The first survey writes the backup's id, and a refused archiver must write nothing.
     CompletableFuture<?> access = backupId == 0 ? source.checkAccess() : Steps.completeNow();
     return access
-        .thenCompose(unused -> archive.submitCall(blocking -> ChainSurvey.surveyChains(blocking, retention, randomBits)))
+        .thenCompose(
+            unused ->
+                archive.submitCall(
+                    blocking -> ChainSurvey.surveyChains(blocking, retention, randomBits)))
         .thenAccept(
             survey -> {
               Duration interval =

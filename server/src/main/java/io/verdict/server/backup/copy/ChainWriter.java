@@ -2,7 +2,6 @@ package io.verdict.server.backup.copy;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.net.Connection;
@@ -138,13 +137,7 @@ final class ChainWriter {
                           return Steps.runForEach(
                                   taken.connection().equals(knownConnection) ? List.of() : known,
                                   1,
-                                  // The last one was checked against the earlier one.
-                                  manifest ->
-                                      new HistoryCheck(source, taken.cut())
-                                          .checkManifest(
-                                              manifest,
-                                              /* needsProof= */ manifest.equals(
-                                                  Iterables.getLast(known))))
+                                  new HistoryCheck(source, taken.cut())::checkManifest)
                               .thenCompose(unused -> copyCut(previous, taken));
                         }));
   }

@@ -184,8 +184,7 @@ final class CopyRound {
         cut.controllerIds(),
         cut.groups().stream().map(group -> getCopy(group).withLogTime(group)).toList(),
         List.copyOf(objects),
-        List.copyOf(digestsByGroupId.values()),
-        source.listIncarnations(cut));
+        List.copyOf(digestsByGroupId.values()));
   }
 
   static BackupException createReadFailure(GroupCut group) {

@@ -13,7 +13,6 @@ import io.verdict.server.backup.archive.LogDigest;
 import io.verdict.server.backup.archive.Manifest;
 import io.verdict.server.backup.call.BackupException;
 import io.verdict.server.backup.call.Steps;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -62,48 +61,19 @@ record HistoryCheck(SourceCluster source, Cut cut) {
     }
   }
 
-  /**
-   * Unless {@code needsProof}, it omits the entries that retention has deleted. Otherwise a process
-   * that has run since the manifest replaces their comparison, since a rollback stops every node.
-   */
-  CompletableFuture<Void> checkManifest(Manifest manifest, boolean needsProof) {
-    List<LogDigest> deletedDigests = new ArrayList<>();
+  /** It omits the entries that retention has deleted. */
+  CompletableFuture<Void> checkManifest(Manifest manifest) {
     return Steps.runForEach(
-            manifest.digests(),
-            1,
-            expected ->
-                checkDigest(
-                    expected,
-                    LogDigest.createEmpty(
-                        expected.groupId(), expected.previousIndex(), expected.previousTerm()),
-                    deletedDigests))
-        .thenCompose(
-            unused ->
-                needsProof && !deletedDigests.isEmpty()
-                    ? checkNodeIsRunning(manifest)
-                    : Steps.completeNow());
+        manifest.digests(),
+        1,
+        expected ->
+            checkDigest(
+                expected,
+                LogDigest.createEmpty(
+                    expected.groupId(), expected.previousIndex(), expected.previousTerm())));
   }
 
-  private CompletableFuture<Void> checkNodeIsRunning(Manifest manifest) {
-    return source
-        .isAnyRunning(manifest.incarnations())
-        .thenAccept(
-            isRunning -> {
-              if (!isRunning) {
-                throw new BackupException(
-                    ErrorCode.INVALID_REQUEST,
-                    "The cluster may have been rolled back: since the manifest %s, retention has deleted its last entries, and the nodes %s have restarted or are unreachable. Keep this backup, and use another URL"
-                        .formatted(
-                            manifest.id(),
-                            manifest.incarnations().stream()
-                                .map(Manifest.Incarnation::nodeId)
-                                .toList()));
-              }
-            });
-  }
-
-  private CompletableFuture<Void> checkDigest(
-      LogDigest expected, LogDigest actual, List<LogDigest> deletedDigests) {
+  private CompletableFuture<Void> checkDigest(LogDigest expected, LogDigest actual) {
     if (actual.lastIndex() == expected.lastIndex()) {
       return actual.equals(expected)
           ? Steps.completeNow()
@@ -128,11 +98,8 @@ record HistoryCheck(SourceCluster source, Cut cut) {
                 extended = extended.addEntry(entry);
               }
               return switch (page.status()) {
-                case READ -> checkDigest(expected, extended, deletedDigests);
-                case DELETED -> {
-                  deletedDigests.add(expected);
-                  yield Steps.completeNow();
-                }
+                case READ -> checkDigest(expected, extended);
+                case DELETED -> Steps.completeNow();
                 case DIVERGED -> throw createRollbackFailure();
                 case UNAVAILABLE ->
                     throw group.upperIndex() < expected.lastIndex()

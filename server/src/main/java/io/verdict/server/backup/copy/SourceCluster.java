@@ -26,14 +26,12 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.BackupTiming;
-import io.verdict.server.backup.archive.Manifest.Incarnation;
 import io.verdict.server.backup.archive.Origin;
 import io.verdict.server.backup.call.BackupCalls;
 import io.verdict.server.backup.call.BackupException;
 import io.verdict.server.backup.call.Steps;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
@@ -42,9 +40,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An archiver's connections to its cluster. It is confined to its event loop. */
 public final class SourceCluster implements AutoCloseable {
-  /** Each adds 9 incompressible bytes to every manifest. */
-  private static final int MAX_INCARNATION_COUNT = 8;
-
   private final EventLoop loop;
   private final BackupCalls calls;
   private final ClusterClient cluster;
@@ -124,34 +119,6 @@ public final class SourceCluster implements AutoCloseable {
                     GroupIds.METADATA,
                     requestId -> new ReadLogs(requestId, List.of()),
                     LogPages.class));
-  }
-
-  /** Returns a few connected nodes of {@code cut}, the leaders of its first groups. */
-  List<Incarnation> listIncarnations(Cut cut) {
-    return cut.groups().stream()
-        .map(group -> findIncarnation(cluster.getConnection(group.nodeId(), group.groupId())))
-        .flatMap(Optional::stream)
-        .distinct()
-        .limit(MAX_INCARNATION_COUNT)
-        .toList();
-  }
-
-  /** Reports whether one of {@code incarnations} still runs. */
-  CompletableFuture<Boolean> isAnyRunning(List<Incarnation> incarnations) {
-    BooleanSupplier isRunning =
-        () ->
-            incarnations.stream()
-                .anyMatch(
-                    expected ->
-                        findIncarnation(cluster.getConnection(expected.nodeId(), GroupIds.METADATA))
-                            .equals(Optional.of(expected)));
-    return waitUntil(isRunning).thenApply(unused -> isRunning.getAsBoolean());
-  }
-
-  private static Optional<Incarnation> findIncarnation(@Nullable Connection connection) {
-    return Optional.ofNullable(connection)
-        .map(open -> open.getPeer().node())
-        .map(node -> new Incarnation(node.nodeId(), node.incarnationId()));
   }
 
   CompletableFuture<ClusterFenced> fenceCluster(Origin origin) {
