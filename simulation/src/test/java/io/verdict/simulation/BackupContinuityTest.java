@@ -3,6 +3,8 @@ package io.verdict.simulation;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.common.collect.Iterables;
 import io.verdict.protocol.message.BackupMessage;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** No restore point follows a gap in the store, or joins two histories of the cluster. */
 class BackupContinuityTest extends BackupFixture {
@@ -139,7 +142,7 @@ class BackupContinuityTest extends BackupFixture {
   @Test
   @ExpectedToFail(
       value = "archiver-misses-rollback: retention has deleted the entries that differ",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void refusesARolledBackClusterAfterALongOutageOfTheArchiver() {
     scenario.performOperation(
         new AdminOperation.ConfigureTopic(
@@ -154,9 +157,12 @@ class BackupContinuityTest extends BackupFixture {
     commitKeys(second, "new", 600);
     second.runFor(ofSeconds(40));
 
-    assertThatThrownBy(
-            new SimulatedArchiver(second.context, second.cluster, store, "archiver")::createPoint)
-        .hasMessageContaining("rolled back");
+    Throwable failure =
+        catchThrowable(
+            new SimulatedArchiver(second.context, second.cluster, store, "archiver")::createPoint);
+
+    assertAll(() -> assertThat(failure).isNotNull());
+    assertThat(failure).hasMessageContaining("rolled back");
   }
 
   private List<SimulatedNode.Backup> copyNodes() {

@@ -2,6 +2,7 @@ package io.verdict.simulation;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.Committed;
 import io.verdict.client.FinalOutcome;
@@ -12,6 +13,7 @@ import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** One of the two controllers that stored a commit returns to a snapshot from just before it. */
 class RecentRollbackTest {
@@ -26,9 +28,10 @@ class RecentRollbackTest {
   @Test
   @ExpectedToFail(
       value = "unwitnessed-rollback: peers store a node's position up to 1 s later",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void keepsACommitFromDirectlyBeforeTheCrash() {
-    assertThat(resolveAfterRollback(Duration.ZERO)).isInstanceOf(Committed.class);
+    var actual = resolveAfterRollback(Duration.ZERO);
+    assertAll(() -> assertThat(actual).isInstanceOf(Committed.class));
   }
 
   /** Kills every process {@code crashDelay} after a commit, and resolves it after the restart. */
