@@ -58,3 +58,8 @@ If a fraction p of the seeds exceeds the limit, three seeds fail with the probab
 
 From 10% on, the replacement detects a regression at least as often. Below that it fails less often, as any test must that passes reliably at 6%; the three seeds failed there hardly more often than without a regression.
 A limit of 20 seeds would move that point to 9%, but would fail for 4% of the commits at 7%, which the measurements do not exclude.
+
+## The independent check
+
+A reviewer planted regressions in the credit rule. Both tests caught 15% and 50% more earned credit, and neither can tell smaller changes from chance. The replacement is weaker below a share of 10% of failing seeds.
+On the reviewer's advice, at most 5 seeds may exceed 500 ms after the overload's first two seconds, and each seed's later seconds are bounded. That bound is 1,500 ms instead of the proposed 1,000 ms, because release 0.4.0 has reached 960 ms within 80 seeds.

@@ -89,6 +89,7 @@ class LoadSimulationTest {
   @Test
   void keepsItsGoodputUnderOverloadWithLargeRecords() {
     List<Long> failedSeeds = new ArrayList<>();
+    List<Long> lateSeeds = new ArrayList<>();
     for (long seed = 1; seed <= 200; seed++) {
       LoadResult result = LoadRunner.runPlan(createLargeRecordPlan(), seed);
       String report = result.formatSeconds() + result.formatSummary();
@@ -101,11 +102,21 @@ class LoadSimulationTest {
           .anyMatch(second -> second.commitP99Millis() > 500)) {
         failedSeeds.add(seed);
       }
+      if (result.seconds().subList(4, 6).stream()
+          .anyMatch(second -> second.commitP99Millis() > 500)) {
+        lateSeeds.add(seed);
+      }
+      assertThat(result.seconds().subList(3, 6))
+          .as(report)
+          .allMatch(second -> second.commitP99Millis() <= 1_500);
     }
 
     assertThat(failedSeeds)
         .as("the seeds with a commit p99 above 500 ms after the overload's first second")
         .hasSizeLessThanOrEqualTo(22);
+    assertThat(lateSeeds)
+        .as("the seeds with a commit p99 above 500 ms after the overload's first two seconds")
+        .hasSizeLessThanOrEqualTo(5);
   }
 
   @Test
