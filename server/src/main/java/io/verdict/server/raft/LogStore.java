@@ -9,6 +9,9 @@ import java.util.function.LongConsumer;
  * and become durable in the order in which they were made, across all groups.
  */
 public interface LogStore {
+  /** The {@link #getQueueDelayNanos} at which the disk is saturated. */
+  long TARGET_QUEUE_DELAY_NANOS = 25_000_000;
+
   /** Returns the existing logs. Each is attached or deleted before the loop handles a message. */
   List<GroupLog> getLogs();
 
@@ -58,6 +61,14 @@ public interface LogStore {
   /** Returns how long any disk work of the node that requests may wait for has made no progress. */
   default long getServiceStallNanos() {
     return getStallNanos();
+  }
+
+  /**
+   * Returns the least time that the node's recent writes have waited in the disk's queue. Neither a
+   * single stall nor the latency of an unloaded disk raises it.
+   */
+  default long getQueueDelayNanos() {
+    return 0;
   }
 
   /** Returns whether so much is waiting for the disk that new entries must be refused. */

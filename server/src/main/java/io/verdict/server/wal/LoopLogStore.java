@@ -157,6 +157,11 @@ final class LoopLogStore implements LogStore {
   }
 
   @Override
+  public long getQueueDelayNanos() {
+    return walWriter.getQueueDelayNanos();
+  }
+
+  @Override
   public boolean isBacklogged() {
     long unsyncedBytes = walWriter.getQueuedPosition() - storage.getSyncedWalPosition();
     return unsyncedBytes > config.cacheBytes() / 2

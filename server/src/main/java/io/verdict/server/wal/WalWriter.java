@@ -34,13 +34,18 @@ final class WalWriter {
   record Location(long generation, long position) {}
 
   private record Batch(
-      List<WalRecord> records, long endPosition, long loopIntervalNanos, LongConsumer listener) {}
+      List<WalRecord> records,
+      long endPosition,
+      long queuedNanos,
+      long loopIntervalNanos,
+      LongConsumer listener) {}
 
   private final Disk disk;
   private final Worker worker;
   private final WalFilePool filePool;
   private final Clock clock;
   private final LatencyHistogram syncLatency = new LatencyHistogram();
+  private final DiskQueueMeter queueMeter;
   private volatile Location syncedLocation;
 
   // Written while holding the lock on this object.
@@ -72,6 +77,7 @@ final class WalWriter {
     this.worker = worker;
     this.filePool = filePool;
     this.clock = clock;
+    this.queueMeter = new DiskQueueMeter(clock.getMonotonicNanos());
     this.file = file;
     this.fileSize = file.getSize();
     this.offset = offset;
@@ -89,7 +95,8 @@ final class WalWriter {
       List<WalRecord> records, long sizeBytes, long loopIntervalNanos, LongConsumer listener) {
     long endPosition = queuedPosition + sizeBytes;
     queuedPosition = endPosition;
-    queuedBatches.add(new Batch(records, endPosition, loopIntervalNanos, listener));
+    queuedBatches.add(
+        new Batch(records, endPosition, clock.getMonotonicNanos(), loopIntervalNanos, listener));
     if (!commitScheduled) {
       commitScheduled = true;
       worker.submit(this::commitFrame);
@@ -103,6 +110,10 @@ final class WalWriter {
 
   Location getSyncedLocation() {
     return syncedLocation;
+  }
+
+  long getQueueDelayNanos() {
+    return queueMeter.getStandingDelayNanos(clock.getMonotonicNanos());
   }
 
   long getSyncCount() {
@@ -146,6 +157,10 @@ final class WalWriter {
     }
     long endPosition = frameBatches.get(frameBatches.size() - 1).endPosition();
     if (endPosition > startPosition) {
+      queueMeter.recordFrame(
+          startNanos,
+          startNanos - frameBatches.get(0).queuedNanos(),
+          queuedPosition - startPosition);
       writeAndSyncFrame(startPosition, Math.toIntExact(endPosition - startPosition));
       syncedLocation = new Location(file.getGeneration(), endPosition);
     }
