@@ -10,8 +10,6 @@ import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.transaction.TransactionId;
-import java.util.Arrays;
-import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,24 +21,26 @@ public record WritePrefix(byte family, byte tag, int groupId, TransactionId tran
       new Write(0, new TransactionId(0, 0, 0, 0), 0, 0, 0, new byte[0]);
   private static final VotingWrite VOTING_SAMPLE =
       new VotingWrite(SAMPLE, new CommitPart(0, 1, new byte[0]), new ReturnAddress(0, 0, 0));
-  private static final List<byte[]> ENCODED_SAMPLES =
+  private static final byte[][] ENCODED_SAMPLES =
       Stream.<Message>of(SAMPLE, VOTING_SAMPLE, new RetriableWrite(VOTING_SAMPLE, 0))
           .map(MessageCodec.INSTANCE::encode)
-          .toList();
+          .toArray(byte[][]::new);
 
   /** Returns null unless {@code message} is a write. */
   static @Nullable WritePrefix decodeWrite(byte[] message) {
     try {
-      return ENCODED_SAMPLES.stream().anyMatch(sample -> hasTypeOf(message, sample))
-          ? CODEC.decodePrefix(message)
-          : null;
+      return isWrite(message) ? CODEC.decodePrefix(message) : null;
     } catch (MalformedDataException e) {
       return null;
     }
   }
 
-  private static boolean hasTypeOf(byte[] message, byte[] sample) {
-    return message.length >= TYPE_BYTES
-        && Arrays.equals(message, 0, TYPE_BYTES, sample, 0, TYPE_BYTES);
+  private static boolean isWrite(byte[] message) {
+    for (byte[] sample : ENCODED_SAMPLES) {
+      if (message.length >= TYPE_BYTES && message[0] == sample[0] && message[1] == sample[1]) {
+        return true;
+      }
+    }
+    return false;
   }
 }

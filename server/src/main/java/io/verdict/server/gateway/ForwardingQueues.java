@@ -71,7 +71,11 @@ final class ForwardingQueues {
   }
 
   void sendMessage(Connection connection, Message message, int payloadBytes) {
-    Backlog backlog = backlogs.computeIfAbsent(connection, unused -> new Backlog(budget));
+    Backlog backlog = backlogs.get(connection);
+    if (backlog == null) {
+      backlog = new Backlog(budget);
+      backlogs.put(connection, backlog);
+    }
     int sizeBytes = payloadBytes + MESSAGE_OVERHEAD_BYTES;
     if (canSendDirectly(connection, backlog)) {
       connection.send(message);

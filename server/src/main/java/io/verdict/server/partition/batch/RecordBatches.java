@@ -1,5 +1,8 @@
 package io.verdict.server.partition.batch;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -40,14 +43,20 @@ public final class RecordBatches {
 
   private static final int TRANSACTIONAL_FLAG = 0x10;
 
+  // Unlike a ByteBuffer, these allocate nothing.
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
   private RecordBatches() {}
 
   public static int getRecordCount(byte[] batch) {
-    return ByteBuffer.wrap(batch).getInt(RECORD_COUNT);
+    return (int) INTS.get(batch, RECORD_COUNT);
   }
 
   public static long getProducerId(byte[] batch) {
-    return ByteBuffer.wrap(batch).getLong(PRODUCER_ID);
+    return (long) LONGS.get(batch, PRODUCER_ID);
   }
 
   public static short getProducerEpoch(byte[] batch) {
@@ -56,8 +65,8 @@ public final class RecordBatches {
 
   /** Returns whether {@code batch} has a whole header with the transactional flag. */
   public static boolean isTransactional(byte[] batch) {
-    return batch.length >= RECORDS
-        && (ByteBuffer.wrap(batch).getShort(ATTRIBUTES) & TRANSACTIONAL_FLAG) != 0;
+    // The flag is in the low byte of the big-endian attributes.
+    return batch.length >= RECORDS && (batch[ATTRIBUTES + 1] & TRANSACTIONAL_FLAG) != 0;
   }
 
   /**
