@@ -21,7 +21,6 @@ import io.verdict.protocol.message.GatewayMessage.OutcomeBatch;
 import io.verdict.protocol.message.GatewayMessage.ProbeGateway;
 import io.verdict.protocol.message.GatewayMessage.QuorumLease;
 import io.verdict.protocol.message.GatewayMessage.RoutesChanged;
-import io.verdict.protocol.message.OutcomeRows;
 import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
@@ -108,8 +107,7 @@ public final class Gateway implements ClusterView.Listener {
     // Every node has a gateway, so this also delivers the pushes for its partitions.
     dispatcher.register(
         OutcomeBatch.class,
-        (leader, batch) ->
-            OutcomeRows.expandBatch(batch, message -> dispatcher.onMessage(leader, message)));
+        (leader, batch) -> dispatcher.dispatchMessages(leader, batch.listMessages()));
     dispatcher.addCloseListener(
         (connection, reason) -> gateway.removeConnection(connection, false));
     dispatcher.register(

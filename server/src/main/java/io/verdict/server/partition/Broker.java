@@ -14,6 +14,7 @@ import io.verdict.protocol.message.CoordinatorMessage.LogTime;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.message.DecisionReadMessage.DecisionReadResult;
+import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.TraceMessage.Stage;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
@@ -24,6 +25,7 @@ import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.trace.Tracer;
 import io.verdict.protocol.transaction.Limits;
+import io.verdict.runtime.Prefetcher;
 import io.verdict.runtime.Worker;
 import io.verdict.server.partition.compaction.CompactionQueue;
 import io.verdict.server.partition.deferral.DeferralScheduler;
@@ -83,6 +85,7 @@ public final class Broker {
   private final TimeoutSuspender timeoutSuspender;
   private final DeletionAborts deletionAborts;
   private final Int2ObjectHashMap<Partition> partitions = new Int2ObjectHashMap<>();
+  private final Prefetcher prefetcher = new Prefetcher();
   private final List<Consumer<Partition>> listeners = new ArrayList<>();
   private final ArrayDeque<Partition> changedPartitions = new ArrayDeque<>();
   private final ArrayDeque<PartitionLeader> leadersWithMarkers = new ArrayDeque<>();
@@ -143,6 +146,7 @@ public final class Broker {
       }
     }
     MessageDispatcher dispatcher = loopContext.dispatcher();
+    dispatcher.setPrefetcher(this::prefetchMessages);
     dispatcher.register(Write.class, this::handleWrite);
     dispatcher.register(
         LocateWrite.class,
@@ -203,6 +207,23 @@ public final class Broker {
   /** Runs {@code request} now or, if the partition is being taken over here, within about 1 s. */
   public void runAfterTakeover(int groupId, Runnable request) {
     takeovers.runAfterTakeover(groupId, 0, request);
+  }
+
+  private void prefetchMessages(List<? extends Message> messages) {
+    long sum = 0;
+    for (int index = 0; index < messages.size(); index++) {
+      Message message = messages.get(index);
+      if (message instanceof Write write) {
+        Partition partition = partitions.get(write.groupId());
+        sum +=
+            Prefetcher.prefetchBytes(write.batch())
+                + (partition == null ? 0 : partition.prefetchWrite(write.transactionId()));
+      } else if (message instanceof PushOutcome push) {
+        Partition partition = partitions.get(push.groupId());
+        sum += partition == null ? 0 : partition.prefetchOutcome(push.transactionId());
+      }
+    }
+    prefetcher.consumeSum(sum);
   }
 
   private void handleWrite(Connection connection, Write write) {

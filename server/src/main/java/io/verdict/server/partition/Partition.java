@@ -392,6 +392,22 @@ public final class Partition {
     return isDeleted;
   }
 
+  /** Prefetches what the leader reads for a write of {@code transactionId}. */
+  long prefetchWrite(TransactionId transactionId) {
+    return leader == null
+        ? 0
+        : requestBudget.prefetchState()
+            + stateAccount.prefetchState()
+            + state.prefetchWrite(transactionId)
+            + leader.prefetchWrite(transactionId.producerId())
+            + replica.prefetchAppend();
+  }
+
+  /** Prefetches what {@link #recordOutcome} reads. */
+  long prefetchOutcome(TransactionId transactionId) {
+    return state.prefetchOutcome(transactionId) + (leader == null ? 0 : leader.prefetchOutcome());
+  }
+
   /** Takes an outcome from the state log. It may be early, late or repeated. */
   public void recordOutcome(TransactionId transactionId, boolean committed) {
     PartitionTransaction transaction = state.findTransaction(transactionId);
@@ -516,6 +532,11 @@ public final class Partition {
     @Override
     public void prefetchEntries(List<LogEntry> commands) {
       state.prefetchEntries(commands);
+    }
+
+    @Override
+    public long prefetchOwnEntries(long index) {
+      return leader == null ? 0 : stateAccount.prefetchState() + leader.prefetchCompletions(index);
     }
 
     @Override

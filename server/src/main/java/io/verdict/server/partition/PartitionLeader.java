@@ -155,6 +155,21 @@ public final class PartitionLeader {
     return pending != null ? pending : state.sequences.getState(producerId);
   }
 
+  long prefetchWrite(long producerId) {
+    return nextOffset + (hasPendingWrites(producerId) ? 1 : 0) + (deferrals.isHolding() ? 1 : 0);
+  }
+
+  long prefetchCompletions(long index) {
+    return state.prefetchEnd() + pendingWrites.prefetchCompletions(index, state);
+  }
+
+  long prefetchOutcome() {
+    return unmarkedTransactions.size()
+        + locator.prefetchState()
+        + (deferrals.isHolding() ? 1 : 0)
+        + (isActive() ? 1 : 0);
+  }
+
   public boolean hasPendingWrites(long producerId) {
     return pendingWrites.findSequenceState(producerId) != null;
   }

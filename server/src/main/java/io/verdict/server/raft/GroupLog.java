@@ -1,6 +1,7 @@
 package io.verdict.server.raft;
 
 import io.verdict.protocol.log.LogEntry;
+import io.verdict.runtime.Prefetcher;
 import java.util.List;
 
 /** One replica's term, vote, entries and snapshots. It is confined to its event loop. */
@@ -44,6 +45,16 @@ public interface GroupLog extends LogReader {
    * @param maxTimestamp the highest record timestamp so far, or -1; it never decreases
    */
   void markApplied(long index, long nextOffset, long maxTimestamp);
+
+  /** Prefetches what the next {@link #append} reads. See {@link Prefetcher}. */
+  default long prefetchAppend() {
+    return 0;
+  }
+
+  /** Prefetches the unapplied entries through {@code index}, and what marking them reads. */
+  default long prefetchUnappliedEntries(long index) {
+    return 0;
+  }
 
   /** Makes the next checkpoint create a snapshot, even if no further entry is applied. */
   void invalidateSnapshot();

@@ -58,6 +58,11 @@ public interface Replica {
   /** Appends a command that is synced and sent with the next other entry, or within 250 ms. */
   long appendEntryLazily(byte[] payload);
 
+  /** Prefetches what {@link #getAppendError} and the next append read. */
+  default long prefetchAppend() {
+    return 0;
+  }
+
   long getLastIndex();
 
   long getAppliedIndex();

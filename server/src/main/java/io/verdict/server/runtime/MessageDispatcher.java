@@ -9,6 +9,7 @@ import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.ConnectionHandler.CloseReason;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.trace.Tracer;
+import io.verdict.runtime.Prefetcher;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class MessageDispatcher implements ConnectionHandler {
   private BiPredicate<Connection, Message> clientGuard = (connection, message) -> true;
   private BiPredicate<Connection, Message> nodeGuard = (connection, message) -> true;
 
+  private Consumer<List<? extends Message>> prefetcher = messages -> {};
   private @Nullable TickQueue tickQueue;
 
   /** Registers the only handler of a message record, or of every record of a sealed family. */
@@ -57,11 +59,17 @@ public final class MessageDispatcher implements ConnectionHandler {
     nodeGuard = guard;
   }
 
+  /** Lets {@code newPrefetcher} see batches of messages before their handlers get any of them. */
+  public void setPrefetcher(Consumer<List<? extends Message>> newPrefetcher) {
+    prefetcher = newPrefetcher;
+  }
+
   /** Lets native producers' writes wait for the ticks of {@code loop}. */
   public void enableTicks(EventLoop loop) {
     tickQueue =
         new TickQueue(
             loop,
+            writes -> prefetcher.accept(writes),
             (connection, message) ->
                 dispatchClientMessage(
                     connection, message, Objects.requireNonNull(handlers.get(message.getClass()))));
@@ -98,6 +106,17 @@ public final class MessageDispatcher implements ConnectionHandler {
       REFUSALS.logEvent(() -> "Closing a client connection: " + detail);
       connection.send(new ProtocolError(detail));
       connection.close();
+    }
+  }
+
+  /** Calls {@link #onMessage} for each of {@code messages}. */
+  public void dispatchMessages(Connection connection, List<Message> messages) {
+    for (int index = 0; index < messages.size(); index++) {
+      if (index % Prefetcher.MAX_BATCH_SIZE == 0) {
+        prefetcher.accept(
+            messages.subList(index, Math.min(index + Prefetcher.MAX_BATCH_SIZE, messages.size())));
+      }
+      onMessage(connection, messages.get(index));
     }
   }
 

@@ -6,8 +6,11 @@ import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
-import java.util.ArrayDeque;
+import io.verdict.runtime.Prefetcher;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +29,13 @@ final class TickQueue {
 
   private final EventLoop loop;
   private final BiConsumer<Connection, Message> handler;
-  private final ArrayDeque<Connection> connections = new ArrayDeque<>();
-  private final ArrayDeque<Message> messages = new ArrayDeque<>();
+  private final Consumer<List<Write>> prefetcher;
+  private final List<Connection> connections = new ArrayList<>();
+  private final List<Message> messages = new ArrayList<>();
+
+  /** The write in each of {@link #messages}. */
+  private final List<Write> writes = new ArrayList<>();
+
   private EventLoop.@Nullable Timer timer;
   private @Nullable Connection previousConnection;
   private int heldBytes;
@@ -35,8 +43,10 @@ final class TickQueue {
   /** The handler of a voting write dispatches the nested write, which must not wait again. */
   private boolean isReleasing;
 
-  TickQueue(EventLoop loop, BiConsumer<Connection, Message> handler) {
+  TickQueue(
+      EventLoop loop, Consumer<List<Write>> prefetcher, BiConsumer<Connection, Message> handler) {
     this.loop = loop;
+    this.prefetcher = prefetcher;
     this.handler = handler;
   }
 
@@ -57,6 +67,7 @@ final class TickQueue {
     }
     connections.add(connection);
     messages.add(message);
+    writes.add(write);
     heldBytes += write.batch().length + WRITE_OVERHEAD_BYTES;
     if (timer == null) {
       long delayNanos = loop.getTickDelayNanos();
@@ -84,9 +95,16 @@ final class TickQueue {
     }
     heldBytes = 0;
     isReleasing = true;
-    while (!messages.isEmpty()) {
-      handler.accept(connections.remove(), messages.remove());
+    for (int index = 0; index < messages.size(); index++) {
+      if (index % Prefetcher.MAX_BATCH_SIZE == 0) {
+        prefetcher.accept(
+            writes.subList(index, Math.min(index + Prefetcher.MAX_BATCH_SIZE, writes.size())));
+      }
+      handler.accept(connections.get(index), messages.get(index));
     }
+    connections.clear();
+    messages.clear();
+    writes.clear();
     isReleasing = false;
   }
 }

@@ -101,6 +101,13 @@ final class AppliedEntries implements EntrySource {
     }
   }
 
+  /** Prefetches the slot and the page of the next entry. */
+  long prefetchEnd() {
+    byte[] page = pages[getPageSlot(endPosition / PAGE_BYTES)];
+    return values[getSlot(lastIndex + 1) + TERM]
+        + (page == null ? 0 : page[(int) (endPosition % PAGE_BYTES)]);
+  }
+
   /** Returns a copy of an entry. */
   LogEntry readEntry(long index) {
     byte[] payload = new byte[getPayloadSize(index)];

@@ -1,6 +1,7 @@
 package io.verdict.server.wal;
 
 import io.verdict.protocol.log.LogEntry;
+import io.verdict.runtime.Prefetcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -84,6 +85,19 @@ final class EntryCache {
       resizeRing(unapplied.length / 2);
     }
     return entry;
+  }
+
+  long prefetchAppend() {
+    return unapplied[getSlot(lastIndex + 1)] == null ? 0 : 1;
+  }
+
+  long prefetchUnappliedEntries(long throughIndex) {
+    long sum = applied.prefetchEnd();
+    long endIndex = Math.min(throughIndex, Math.min(lastIndex, appliedIndex + MIN_CAPACITY));
+    for (long index = appliedIndex + 1; index <= endIndex; index++) {
+      sum += Prefetcher.prefetchBytes(Objects.requireNonNull(unapplied[getSlot(index)]).payload());
+    }
+    return sum;
   }
 
   /** Removes the unapplied entries from {@code index} on, and returns their heap size. */

@@ -219,6 +219,19 @@ final class StoredLog implements GroupLog {
   }
 
   @Override
+  public long prefetchAppend() {
+    return lastTerm + cache.prefetchAppend();
+  }
+
+  @Override
+  public long prefetchUnappliedEntries(long index) {
+    return bufferedHeapBytes
+        + lastSegment.getLastIndex()
+        + lastSegment.getLastAppendMillis()
+        + cache.prefetchUnappliedEntries(index);
+  }
+
+  @Override
   public void installSnapshot(Snapshot newSnapshot) {
     logChange(new WalRecord.Install(groupId, newSnapshot));
     discardContents();

@@ -6,6 +6,7 @@ import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.runtime.Prefetcher;
 import io.verdict.server.partition.log.PartitionTransaction.Status;
 import io.verdict.server.partition.producer.ProducerEpoch;
 import io.verdict.server.partition.producer.SequenceOwner;
@@ -27,11 +28,6 @@ import org.jspecify.annotations.Nullable;
  * early commit, because a recovery aborts a commit that no log proves.
  */
 public final class PartitionState {
-  private static final int CACHE_LINE_BYTES = 64;
-
-  /** The processor prefetches the rest of a longer entry by itself. */
-  private static final int MAX_PREFETCH_BYTES = 1024;
-
   public final SequenceTable sequences;
   public final AbortedBatches abortedBatches;
   public final KeyedRecords keyedRecords;
@@ -180,11 +176,7 @@ public final class PartitionState {
   public void prefetchEntries(List<LogEntry> commands) {
     long sum = 0;
     for (int index = 0; index < commands.size(); index++) {
-      byte[] payload = commands.get(index).payload();
-      int endPosition = Math.min(payload.length, MAX_PREFETCH_BYTES);
-      for (int position = 0; position < endPosition; position += CACHE_LINE_BYTES) {
-        sum += payload[position];
-      }
+      sum += Prefetcher.prefetchBytes(commands.get(index).payload());
     }
     for (int index = 0; index < commands.size(); index++) {
       byte[] payload = commands.get(index).payload();
@@ -193,6 +185,22 @@ public final class PartitionState {
       }
     }
     prefetchedSum = sum;
+  }
+
+  /** Prefetches the sequence state and the transaction that a write of {@code id} looks up. */
+  public long prefetchWrite(TransactionId id) {
+    return sequences.prefetchState(id.producerId()) + unmarkedTransactions.prefetchTransaction(id);
+  }
+
+  /** Prefetches what opening a transaction reads. */
+  public long prefetchEnd() {
+    return nextOffset + abortedBatches.getSize() + unmarkedTransactions.prefetchEnd();
+  }
+
+  public long prefetchOutcome(TransactionId id) {
+    return nextOffset
+        + committedBatches.getLastOffset()
+        + unmarkedTransactions.prefetchTransaction(id);
   }
 
   /**
@@ -352,6 +360,11 @@ public final class PartitionState {
   }
 
   private void applyMarkers(List<TransactionId> ids, boolean committed) {
+    long sum = 0;
+    for (int index = 0; index < Math.min(ids.size(), Prefetcher.MAX_BATCH_SIZE); index++) {
+      sum += unmarkedTransactions.prefetchTransaction(ids.get(index));
+    }
+    prefetchedSum = sum;
     for (int index = 0; index < ids.size(); index++) {
       applyMarker(ids.get(index), committed);
     }

@@ -48,6 +48,10 @@ public final class StateAccount {
     }
   }
 
+  public long prefetchState() {
+    return sequenceBytes;
+  }
+
   private static long computeSequenceBytes(PartitionState state) {
     return (long) SEQUENCE_BYTES * state.sequences.getSize();
   }

@@ -44,6 +44,18 @@ public final class TransactionTable {
     return transaction;
   }
 
+  /** Prefetches the head of the chain of {@code id}, which is usually its transaction, if any. */
+  long prefetchTransaction(TransactionId id) {
+    PartitionTransaction head = buckets[getBucket(computeHash(id))];
+    return head == null
+        ? 0
+        : head.hash + head.openNanos + head.id.sequence() + head.getFirstOffset();
+  }
+
+  long prefetchEnd() {
+    return (long) buckets.length + (lastOpen == null || lastOpen.nextOpen == null ? 0 : 1);
+  }
+
   /** Adds a transaction whose id is absent. */
   public void addTransaction(PartitionTransaction transaction) {
     if (++size > buckets.length / 2) {

@@ -257,6 +257,12 @@ public final class VoteSender implements ClusterView.Listener {
       boolean isRetriable,
       int firstGroupId)
       implements Connection {
+    public long prefetchVote() {
+      return part.commitRequest().length
+          + returnAddress.clientId()
+          + producer.getPeer().wireVersion();
+    }
+
     @Override
     public void send(Message message) {
       if (message instanceof WriteResponse response && response.error() == ErrorCode.NONE) {

@@ -1,5 +1,6 @@
 package io.verdict.server.partition.write;
 
+import io.verdict.server.partition.log.PartitionState;
 import io.verdict.server.partition.producer.SequenceState;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,19 @@ public final class PendingWrites {
       latestByProducer.remove(item.producerId);
     }
     return item;
+  }
+
+  /** Prefetches what applying and completing the first items through {@code maxIndex} reads. */
+  public long prefetchCompletions(long maxIndex, PartitionState state) {
+    long sum = 0;
+    Item item = first;
+    for (int itemCount = 0;
+        item != null && item.index <= maxIndex && itemCount < MAX_SCANNED_COUNT;
+        itemCount++) {
+      sum += item.callback.prefetchCompletion(state);
+      item = item.next;
+    }
+    return sum;
   }
 
   /** Returns the state after a producer's pending writes, or null if it has none. */

@@ -1,6 +1,7 @@
 package io.verdict.server.partition.write;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.server.partition.log.PartitionState;
 import io.verdict.server.runtime.LoopBudget;
 import io.verdict.server.runtime.MemoryBudget;
 import java.util.function.Consumer;
@@ -23,6 +24,11 @@ public final class RequestBudget {
     public void onComplete(ErrorCode error, long baseOffset) {
       budget.addBytes(-sizeBytes);
       callback.onComplete(error, baseOffset);
+    }
+
+    @Override
+    public long prefetchCompletion(PartitionState state) {
+      return budget.usedBytes + callback.prefetchCompletion(state);
     }
   }
 
@@ -50,6 +56,10 @@ public final class RequestBudget {
     if (admitted != null) {
       handler.accept(error -> admitted.onComplete(error, WriteCallback.UNKNOWN_OFFSET));
     }
+  }
+
+  public long prefetchState() {
+    return usedBytes;
   }
 
   public boolean isHalfUsed() {

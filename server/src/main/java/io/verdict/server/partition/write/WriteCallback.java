@@ -1,6 +1,8 @@
 package io.verdict.server.partition.write;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.runtime.Prefetcher;
+import io.verdict.server.partition.log.PartitionState;
 
 /** Receives the result of a write exactly once, on the event loop, possibly during the call. */
 @FunctionalInterface
@@ -15,4 +17,12 @@ public interface WriteCallback {
    * @param error NONE if the write is fsynced on a majority. After NOT_LEADER it may still commit
    */
   void onComplete(ErrorCode error, long baseOffset);
+
+  /**
+   * Prefetches what {@link #onComplete} reads, and the write's part of {@code state}. See {@link
+   * Prefetcher}.
+   */
+  default long prefetchCompletion(PartitionState state) {
+    return 0;
+  }
 }

@@ -19,6 +19,7 @@ import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.PartitionLeader;
 import io.verdict.server.partition.batch.BatchSequence;
 import io.verdict.server.partition.batch.RecordBatches;
+import io.verdict.server.partition.log.PartitionState;
 import io.verdict.server.partition.log.WriteKind;
 import io.verdict.server.partition.producer.ProducerEpoch;
 import io.verdict.server.partition.producer.ProducerRegistry;
@@ -72,6 +73,12 @@ public final class WriteHandler {
       connection.send(
           new WriteResponse(
               groupId, sequence, isUnknownError ? ErrorCode.WRITE_REJECTED : error, baseOffset));
+    }
+
+    @Override
+    public long prefetchCompletion(PartitionState state) {
+      return state.prefetchWrite(transactionId)
+          + (connection instanceof VoteSender.VotingConnection voting ? voting.prefetchVote() : 0);
     }
   }
 

@@ -58,6 +58,10 @@ public final class WriteLocator {
     }
   }
 
+  public long prefetchState() {
+    return waiters.size();
+  }
+
   public void close(ErrorCode error) {
     waiters.values().forEach(waiter -> waiter.accept(error));
     waiters.clear();

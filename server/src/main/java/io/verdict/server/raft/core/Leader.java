@@ -192,6 +192,14 @@ public final class Leader implements Role {
     }
   }
 
+  long prefetchReplication() {
+    long sum = sequence + commitProgressNanos + log.getSyncedIndex();
+    for (Replicator replicator : replicators) {
+      sum += replicator.prefetchState();
+    }
+    return sum;
+  }
+
   void advanceCommitIndex() {
     // Only an entry of this term commits by being counted.
     long floorIndex = Math.max(log.getCommitIndex(), termStartIndex - 1);

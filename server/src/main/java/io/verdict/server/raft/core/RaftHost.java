@@ -23,6 +23,7 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.timing.ReplicationTiming;
+import io.verdict.runtime.Prefetcher;
 import io.verdict.server.raft.GroupLog;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.raft.Member;
@@ -79,6 +80,7 @@ public final class RaftHost implements ReplicaHost, HealthContext {
   private final ArrayDeque<RaftReplica> flushQueue = new ArrayDeque<>();
   private final ArrayDeque<RaftReplica> pollQueue = new ArrayDeque<>();
   private final ArrayDeque<SyncWaiter> syncWaiters = new ArrayDeque<>();
+  private final Prefetcher prefetcher = new Prefetcher();
   private final Runnable flushTask = this::flushReplicas;
   private LongSupplier otherLoopStallSource = () -> 0;
   private int leaderPriority;
@@ -334,9 +336,7 @@ public final class RaftHost implements ReplicaHost, HealthContext {
     } else if (message instanceof AppendBatch batch) {
       batchReceiver.handleBatch(connection, batch);
     } else if (message instanceof AppendBatchResponse batch) {
-      for (int start = 0; start < batch.values().length; start += AppendBatchResponse.VALUE_COUNT) {
-        handleGroupMessage(connection, batch.getResponse(start));
-      }
+      handleResponses(connection, batch);
     } else if (message instanceof RetainLog request) {
       RaftReplica replica = replicas.get(request.groupId());
       if (replica != null) {
@@ -356,6 +356,29 @@ public final class RaftHost implements ReplicaHost, HealthContext {
         link.handleHeartbeatResponse(response);
       }
     }
+  }
+
+  private void handleResponses(Connection connection, AppendBatchResponse batch) {
+    long[] values = batch.values();
+    int prefetchedEnd = 0;
+    for (int start = 0; start < values.length; start += AppendBatchResponse.VALUE_COUNT) {
+      if (start == prefetchedEnd) {
+        prefetchedEnd += Prefetcher.MAX_BATCH_SIZE * AppendBatchResponse.VALUE_COUNT;
+        prefetchResponses(values, start, Math.min(prefetchedEnd, values.length));
+      }
+      handleGroupMessage(connection, batch.getResponse(start));
+    }
+  }
+
+  private void prefetchResponses(long[] values, int firstStart, int end) {
+    long sum = 0;
+    for (int start = firstStart; start < end; start += AppendBatchResponse.VALUE_COUNT) {
+      RaftReplica replica = replicas.get((int) values[start + AppendBatchResponse.GROUP_ID]);
+      if (replica != null) {
+        sum += replica.prefetchAcknowledgement(values[start + AppendBatchResponse.MATCH_INDEX]);
+      }
+    }
+    prefetcher.consumeSum(sum);
   }
 
   void handleGroupMessage(Connection connection, GroupMessage message) {

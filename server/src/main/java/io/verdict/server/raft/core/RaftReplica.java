@@ -503,6 +503,21 @@ public final class RaftReplica implements ReplicaContext {
   }
 
   @Override
+  public long prefetchAppend() {
+    return storage.prefetchAppend()
+        + (role instanceof Leader leader ? leader.prefetchReplication() : 0);
+  }
+
+  /** Prefetches what a follower's acknowledgement of {@code matchIndex} reads. */
+  long prefetchAcknowledgement(long matchIndex) {
+    return role instanceof Leader leader
+        ? storage.getCurrentTerm()
+            + leader.prefetchReplication()
+            + getReplicaLog().prefetchCommit(matchIndex)
+        : 0;
+  }
+
+  @Override
   public long getLastIndex() {
     addStagedEntries();
     return storage.getLastIndex();

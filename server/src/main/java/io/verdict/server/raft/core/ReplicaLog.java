@@ -6,6 +6,7 @@ import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.log.ReplicaId;
+import io.verdict.server.raft.EntryPrefetcher;
 import io.verdict.server.raft.GroupLog;
 import io.verdict.server.raft.Member;
 import io.verdict.server.raft.Membership;
@@ -16,6 +17,7 @@ import io.verdict.server.raft.context.LogContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +29,7 @@ public final class ReplicaLog implements LogContext {
   private final RaftReplica replica;
   private final GroupLog storage;
   private final StateMachine stateMachine;
+  private final @Nullable EntryPrefetcher prefetcher;
   private final long generation;
 
   /** Also the applied index: entries are applied as soon as they are known to be committed. */
@@ -72,6 +75,7 @@ public final class ReplicaLog implements LogContext {
     this.replica = replica;
     this.storage = storage;
     this.stateMachine = stateMachine;
+    prefetcher = stateMachine instanceof EntryPrefetcher machine ? machine : null;
     SnapshotContent content = SnapshotContent.decode(snapshot);
     generation = content.generation();
     committedMembership = content.membership();
@@ -289,6 +293,13 @@ public final class ReplicaLog implements LogContext {
         replica.onEntryApplied(entryIndex, entry);
       }
     }
+  }
+
+  /** Prefetches what a leader's {@link #commitEntries} of {@code index} reads. */
+  long prefetchCommit(long index) {
+    return index > commitIndex && prefetcher != null
+        ? storage.prefetchUnappliedEntries(index) + prefetcher.prefetchOwnEntries(index)
+        : 0;
   }
 
   Snapshot createSnapshot() {

@@ -117,6 +117,10 @@ public final class Replicator {
     return acknowledgedSequence;
   }
 
+  long prefetchState() {
+    return nodeId + oldestInFlightIndex + waitStartNanos + laterAppends.size();
+  }
+
   void updateVoterStatus() {
     voter = member != null && log.getMembership().voters().contains(member);
   }
