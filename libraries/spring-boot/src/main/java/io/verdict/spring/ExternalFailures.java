@@ -37,6 +37,7 @@ final class ExternalFailures {
    * for a backoff or stopped {@code container}, and the caller must have the record redelivered.
    */
   static boolean handleFailure(Exception failure, MessageListenerContainer container) {
+    RollbackGuard.settleTransaction();
     LatestSend send = LatestSend.takeCurrent();
     Throwable configurationError =
         Stream.concat(streamCauses(failure), streamCauses(send.rejection().get()))

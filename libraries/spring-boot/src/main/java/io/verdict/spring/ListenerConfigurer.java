@@ -66,6 +66,8 @@ final class ListenerConfigurer
   public void start() {
     isContextStarted = true;
     streamContainers().forEach(this::configureContainer);
+    listSingletons(VerdictProducerFactory.class)
+        .forEach(VerdictProducerFactory::enableRollbackGuard);
   }
 
   @Override
@@ -87,6 +89,7 @@ final class ListenerConfigurer
    */
   @Override
   public void onApplicationEvent(ConsumerStartingEvent event) {
+    RollbackGuard.exemptThread();
     stopIfUnsafe(event.getContainer(Object.class));
   }
 
@@ -103,6 +106,14 @@ final class ListenerConfigurer
                   container,
                   "its error handling counts an outage as a record's attempts. Call"
                       + " VerdictErrorHandler.installHandler before the container's start"));
+    }
+    if (defect.isEmpty() && ListenerForms.mayCommitLostPartitions(container)) {
+      defect =
+          Optional.of(
+              ListenerForms.describeDefect(
+                  container,
+                  "with group.protocol=consumer it can get the records of lost partitions. Call"
+                      + " VerdictErrorHandler.installHandler after you set its rebalance listener"));
     }
     if (defect.isPresent() && hasVerdictProducer()) {
       ExternalFailures.stopContainer(container, defect.get(), /* cause= */ null);

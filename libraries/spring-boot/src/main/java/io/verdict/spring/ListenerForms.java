@@ -1,6 +1,7 @@
 package io.verdict.spring;
 
 import static org.apache.kafka.clients.consumer.ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG;
+import static org.apache.kafka.clients.consumer.ConsumerConfig.GROUP_PROTOCOL_CONFIG;
 import static org.springframework.core.annotation.AnnotatedElementUtils.hasAnnotation;
 
 import java.lang.reflect.Method;
@@ -99,19 +100,31 @@ final class ListenerForms {
     return Optional.ofNullable(defect);
   }
 
+  static boolean mayCommitLostPartitions(AbstractMessageListenerContainer<?, ?> container) {
+    return isTransactional(container)
+        && !LostPartitionPauser.isInstalled(container.getContainerProperties())
+        && getConsumerProperty(container, GROUP_PROTOCOL_CONFIG).equalsIgnoreCase("consumer");
+  }
+
   private static boolean usesAutoCommit(AbstractMessageListenerContainer<?, ?> container) {
+    return Boolean.parseBoolean(getConsumerProperty(container, ENABLE_AUTO_COMMIT_CONFIG));
+  }
+
+  /** Returns an empty string if {@code name} is not set. */
+  private static String getConsumerProperty(
+      AbstractMessageListenerContainer<?, ?> container, String name) {
     var factory =
         (ConsumerFactory<?, ?>) Objects.requireNonNull(readField(container, "consumerFactory"));
     Properties overrides = container.getContainerProperties().getKafkaConsumerProperties();
     Object value =
         Stream.of(
-                overrides.get(ENABLE_AUTO_COMMIT_CONFIG),
-                overrides.getProperty(ENABLE_AUTO_COMMIT_CONFIG), // It also reads the defaults.
-                factory.getConfigurationProperties().get(ENABLE_AUTO_COMMIT_CONFIG))
+                overrides.get(name),
+                overrides.getProperty(name), // It also reads the defaults.
+                factory.getConfigurationProperties().get(name))
             .filter(Objects::nonNull)
             .findFirst()
-            .orElse(false);
-    return Boolean.parseBoolean(value.toString().strip());
+            .orElse("");
+    return value.toString().strip();
   }
 
   private static Optional<String> findListenerDefect(@Nullable Object listener) {

@@ -27,8 +27,8 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
   }
 
   /**
-   * Wraps the error handler and the rollback processor of a configured {@code container} before it
-   * starts. Without transactions or a handler, the container stops instead of skipping a record.
+   * Wraps the error handler, the rollback processor and the rebalance listener of a configured
+   * {@code container} before it starts. Without transactions or a handler, the container stops instead of skipping a record.
    * Idempotent.
    *
    * @throws IllegalStateException if its listener could skip or repeat records
@@ -50,6 +50,7 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
   }
 
   static <K, V> void installRollbackHandler(AbstractMessageListenerContainer<K, V> container) {
+    LostPartitionPauser.installPauser(container.getContainerProperties());
     if (container.getAfterRollbackProcessor() instanceof UnsetRollbackProcessor) {
       container.setAfterRollbackProcessor(
           new DefaultAfterRollbackProcessor<>(ExternalFailures.createStoppingRecoverer(container)));

@@ -3,6 +3,7 @@ package io.verdict.spring;
 import java.util.Map;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.serialization.Serializer;
+import org.jspecify.annotations.Nullable;
 import org.springframework.kafka.core.DefaultKafkaProducerFactory;
 import org.springframework.kafka.core.ProducerFactory;
 import org.springframework.kafka.core.ProducerPostProcessor;
@@ -10,6 +11,8 @@ import org.springframework.util.ReflectionUtils;
 
 /** A producer factory whose transactional producers are native. The others remain Kafka's. */
 public class VerdictProducerFactory<K, V> extends DefaultKafkaProducerFactory<K, V> {
+  private volatile boolean guardsRollbacks;
+
   public VerdictProducerFactory(Map<String, Object> properties) {
     super(properties);
   }
@@ -31,9 +34,24 @@ public class VerdictProducerFactory<K, V> extends DefaultKafkaProducerFactory<K,
     return replacement;
   }
 
+  /** Requires a {@link ListenerConfigurer}, which exempts the containers that it knows. */
+  void enableRollbackGuard() {
+    guardsRollbacks = true;
+  }
+
+  @Override
+  public Producer<K, V> createProducer(@Nullable String transactionIdPrefix) {
+    return guardsRollbacks
+        ? RollbackGuard.guardProducer(() -> super.createProducer(transactionIdPrefix))
+        : super.createProducer(transactionIdPrefix);
+  }
+
   @Override
   public ProducerFactory<K, V> copyWithConfigurationOverride(Map<String, Object> overrides) {
-    return replaceFactory(super.copyWithConfigurationOverride(overrides));
+    VerdictProducerFactory<K, V> copy =
+        replaceFactory(super.copyWithConfigurationOverride(overrides));
+    copy.guardsRollbacks = guardsRollbacks;
+    return copy;
   }
 
   @Override

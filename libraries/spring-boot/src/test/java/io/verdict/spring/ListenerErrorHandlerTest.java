@@ -44,6 +44,7 @@ import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.InitializingBean;
 import org.springframework.kafka.annotation.KafkaListener;
 import org.springframework.kafka.annotation.RetryableTopic;
+import org.springframework.kafka.core.KafkaTemplate;
 import org.springframework.kafka.listener.CommonErrorHandler;
 import org.springframework.kafka.listener.ConcurrentMessageListenerContainer;
 import org.springframework.kafka.listener.ContainerProperties;
@@ -53,6 +54,7 @@ import org.springframework.kafka.listener.MessageListener;
 import org.springframework.kafka.listener.MessageListenerContainer;
 import org.springframework.kafka.retrytopic.RetryTopicSchedulerWrapper;
 import org.springframework.kafka.support.KafkaUtils;
+import org.springframework.kafka.transaction.KafkaTransactionManager;
 import org.springframework.scheduling.concurrent.ThreadPoolTaskScheduler;
 import org.springframework.transaction.CannotCreateTransactionException;
 import org.springframework.transaction.TransactionExecution;
@@ -71,6 +73,7 @@ class ListenerErrorHandlerTest {
   private final ListenerFixture fixture = new ListenerFixture();
   private final AtomicInteger attemptCount = new AtomicInteger();
   private final RuntimeException abort = new TransactionAbortableException("No quorum");
+  private KafkaTemplate<Object, Object> template = fixture.template;
   private Runnable onFailure = () -> {};
   private Runnable onRecovery = () -> {};
   private volatile boolean isFailing;
@@ -453,37 +456,50 @@ class ListenerErrorHandlerTest {
 
   @Test
   void skipsNoRecordInAConstructedContainerWithVerdictsProcessor() throws InterruptedException {
-    runConstructedContainer(new VerdictAfterRollbackProcessor<>());
+    var container = constructContainer();
+    container.setAfterRollbackProcessor(new VerdictAfterRollbackProcessor<>());
+    container.start();
+    fixture.waitForInputEnd();
+    container.stop();
     assertThat(fixture.outputValues).isEqualTo(ALL_OUTPUT);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the starter cannot tell Spring's default processor from a chosen one",
-      withExceptions = MultipleFailuresError.class)
   void skipsNoRecordInAConstructedContainerWithTheDefaultProcessor() throws InterruptedException {
-    runConstructedContainer(/* processor= */ null);
-    assertThat(fixture.outputValues).contains("order-0", "order-2");
-    assertAll(() -> assertThat(fixture.outputValues).isEqualTo(ALL_OUTPUT));
+    var container = constructContainer();
+    container.start();
+    while (container.isRunning() && !fixture.outputValues.contains("order-2")) {
+      Thread.sleep(10);
+    }
+    container.stop();
+    assertThat(fixture.outputValues).containsExactly("order-0");
+    assertThat(fixture.transactionOffsets).containsExactly(1L);
+    assertThat(container.isInExpectedState()).isFalse();
   }
 
-  private void runConstructedContainer(
-      @Nullable VerdictAfterRollbackProcessor<Object, Object> processor)
-      throws InterruptedException {
-    fixture.startContext();
+  @Test
+  void leavesTheRollbacksOfAnUnmanagedListenerToSpring() throws InterruptedException {
+    fixture.applicationProperties.put(ListenerForms.UNMANAGED_PROPERTY, LISTENER_ID);
+    fixture.factory.getContainerProperties().setKafkaAwareTransactionManager(useVerdictProducers());
+    runListener(RecordListener.class, abort);
+    assertThat(fixture.outputValues).containsExactly("order-0", "order-2");
+  }
+
+  private ConcurrentMessageListenerContainer<Object, Object> constructContainer() {
     var properties = new ContainerProperties(TOPIC);
     properties.setGroupId(LISTENER_ID);
-    properties.setKafkaAwareTransactionManager(fixture.transactionManager);
+    properties.setKafkaAwareTransactionManager(useVerdictProducers());
     properties.setMessageListener((MessageListener<?, ?>) createProcessor(abort)::accept);
-    var container =
-        new ConcurrentMessageListenerContainer<Object, Object>(
-            fixture.factory.getConsumerFactory(), properties);
-    if (processor != null) {
-      container.setAfterRollbackProcessor(processor);
-    }
-    container.start();
-    fixture.waitForInputEnd();
-    container.stop();
+    fixture.startContext();
+    return new ConcurrentMessageListenerContainer<>(
+        fixture.factory.getConsumerFactory(), properties);
+  }
+
+  private KafkaTransactionManager<Object, Object> useVerdictProducers() {
+    fixture.context.registerBean(
+        "guardedProducers", VerdictProducerFactory.class, () -> fixture.verdictProducers);
+    template = new KafkaTemplate<>(fixture.verdictProducers);
+    return new KafkaTransactionManager<>(fixture.verdictProducers);
   }
 
   @Test
@@ -541,7 +557,7 @@ class ListenerErrorHandlerTest {
   }
 
   private void runInTransaction(Runnable action) {
-    if (fixture.template.inTransaction()) {
+    if (template.inTransaction()) {
       action.run();
     } else {
       new TransactionTemplate(fixture.transactionManager)
@@ -561,7 +577,7 @@ class ListenerErrorHandlerTest {
     return record ->
         runInTransaction(
             () -> {
-              fixture.template.send("charges", record.value()).join();
+              template.send("charges", record.value()).join();
               isFailing = record.offset() == 1 && attemptCount.incrementAndGet() <= FAILURE_COUNT;
               if (isFailing) {
                 onFailure.run();

@@ -18,6 +18,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.springframework.context.ApplicationListener;
@@ -54,6 +55,18 @@ final class ListenerFixture implements AutoCloseable {
   final List<Long> consumerCommitOffsets = new CopyOnWriteArrayList<>();
   Supplier<@Nullable RuntimeException> beginFailure = () -> null;
   Supplier<@Nullable RuntimeException> commitFailure = () -> null;
+
+  /** Whether the first poll reports the partition as lost, and then returns its records. */
+  volatile boolean losesPartition;
+
+  /** A factory of mock producers that the starter recognizes as Verdict's. */
+  final VerdictProducerFactory<Object, Object> verdictProducers =
+      new VerdictProducerFactory<>(Map.of("transactional.id", "checkout-")) {
+        @Override
+        protected Producer<Object, Object> createTransactionalProducer(@Nullable String prefix) {
+          return ListenerFixture.this.createProducer();
+        }
+      };
 
   private final MockProducerFactory<Object, Object> producers =
       new MockProducerFactory<>((isTransactional, id) -> createProducer(), "checkout");
@@ -142,12 +155,15 @@ final class ListenerFixture implements AutoCloseable {
   private MockConsumer<Object, Object> createConsumer() {
     TopicPartition partition = new TopicPartition(TOPIC, 0);
     return new MockConsumer<>("earliest") {
+      private Runnable reportLoss = () -> {};
+
       @Override
       public void subscribe(Collection<String> topics, ConsumerRebalanceListener listener) {
         if (topics.contains(TOPIC)) {
           assign(List.of(partition));
           seek(partition, 0);
           listener.onPartitionsAssigned(List.of(partition));
+          reportLoss = () -> listener.onPartitionsLost(List.of(partition));
         }
       }
 
@@ -161,6 +177,10 @@ final class ListenerFixture implements AutoCloseable {
         boolean hasInput = !assignment().isEmpty() && paused().isEmpty();
         for (long offset = 0; offset < 3 && hasInput; offset++) {
           addRecord(new ConsumerRecord<>(TOPIC, 0, offset, "key", "order-" + offset));
+        }
+        if (losesPartition && hasInput) {
+          losesPartition = false;
+          reportLoss.run();
         }
         ConsumerRecords<Object, Object> records = super.poll(timeout);
         if (records.isEmpty() && hasInput) {
