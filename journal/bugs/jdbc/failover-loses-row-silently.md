@@ -1,4 +1,4 @@
-# A failover to an asynchronous standby lost rows silently (partly open)
+# A failover to an asynchronous standby lost rows silently
 
 - **Found by:** a reviewer of release 0.4.0's manual.
 - **Showed:** after a promotion, three committed orders had no row, and no alert fired.
@@ -8,7 +8,22 @@
   If the promotion's position is unknown, after a clean restart, two promotions or a return to the former primary, it alerts for every remembered branch with `XA_HEURHAZ`.
 - **Rejected:** `txid_status` alone, because the new primary assigns the lost ids again. Refusing asynchronous standbys, because an ordinary role cannot see a standby's state,
   a disconnected standby is invisible, and a read replica or a demoted primary would stop all checkouts.
-- **Cost:** about 10 MB for each committer, and one more query for each scan. The database must have PostgreSQL's WAL functions.
-- **Open:** the positions end with their instance, so its lost rows are not reported. They would have to be stored with the records, and read back by a new consumer of all topics; that was not built.
-  And if the new primary crashes before the resolver has seen it, it reports the end of that recovery as the promotion's position, which can hide a loss.
-- **Test:** `JdbcCommitterIT.alertsForExactlyTheRowsThatAFailoverLoses`. `alertsIfAFailoverLosesTheRowOfAnInstanceThatHasEnded` is expected to fail.
+- **Cost:** about 10 MB for each committer, and one more query for each scan.
+- **Test:** `JdbcCommitterIT.alertsForExactlyTheRowsThatAFailoverLoses`.
+
+## Instances that have ended
+
+The positions end with their instance. And if the new primary crashes before the resolver has seen it, it reports the end of that recovery as the promotion's position. Both hid a loss.
+
+- **Fix:** every failover raises a `DatabaseFailoverException` (`FailoverReporter`). An idempotency key of the database's id and timeline records that alert, because the database could lose any such record. A key of the next timeline reveals a return to the former primary.
+  The alert precedes the key's commit, and a refused lookup counts as a missing key, so a failure repeats the alert instead of losing it.
+- **Rejected:** a record with the WAL position in each commit, which would name the rows. It needs a topic, a consumer and a producer without the application's serializers, and adds a write to every checkout.
+  A key for each megabyte of the WAL, as a high-water mark, because the megabyte of the promotion is always ambiguous under load.
+- **Cost:** the alert names no rows, and also fires after a synchronous failover and at the first use of a database that was ever promoted.
+- **Not covered:** a second standby that is promoted to a timeline whose number was already reported.
+- **Test:** `alertsIfAFailoverLosesTheRowOfAnInstanceThatHasEnded`, and the script `jdbc-failover-is-silent-after-instance-ended`.
+
+## Without the WAL functions
+
+The first fix made every call fail if the role could not execute `pg_walfile_name`, which a managed service may withhold. Each connection now probes the functions. Without them, the committer logs a warning and detects no failover, as release 0.4.0 did.
+`commitsAndSettlesWithoutTheWalFunctions` revokes that permission. No managed service was tested.

@@ -6,15 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.fail;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.verdict.cli.JdbcCheckout.Step;
 import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
 import io.verdict.client.MockVerdictProducer;
 import io.verdict.client.Outcome;
+import io.verdict.client.TransactionStatus.State;
 import io.verdict.client.Unknown;
 import io.verdict.client.VerdictException;
 import io.verdict.jdbc.BranchAlert;
+import io.verdict.jdbc.DatabaseFailoverException;
 import io.verdict.jdbc.DatabaseWork;
 import io.verdict.jdbc.JdbcCommitter;
 import io.verdict.protocol.ErrorCode;
@@ -38,7 +41,6 @@ import javax.sql.XAConnection;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -53,7 +55,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.xa.PGXADataSource;
 
 /** After each test, the rows of PostgreSQL must equal the records, with one for each key. */
@@ -262,6 +263,7 @@ class JdbcCommitterIT {
                 connection.setSchema("tenant");
                 connection.setNetworkTimeout(Runnable::run, 123_000);
                 runSql(connection, "SET shop.tenant = 'a'; SET application_name = 'leaked'");
+                runSql(connection, "PREPARE named AS SELECT 1");
                 runSql(connection, "SELECT pg_advisory_lock(pg_backend_pid())");
                 return List.of();
               });
@@ -361,10 +363,10 @@ class JdbcCommitterIT {
         }
         instance.dataSource.setUrl(standby.getUrl());
 
-        await().atMost(TIMEOUT).until(() -> instance.alerts.size() >= lostHandles.size());
+        await().atMost(TIMEOUT).until(() -> listBranchAlerts(instance).size() >= lostHandles.size());
         assertThat(standby.runSql("SELECT DISTINCT id FROM carts"))
             .containsExactlyInAnyOrder("replicated", "later");
-        assertThat(instance.alerts)
+        assertThat(listBranchAlerts(instance))
             .<Handle>extracting(BranchAlert::handle)
             .containsExactlyInAnyOrderElementsOf(lostHandles);
         lastHandle = commitCartAfterAFailover(instance, "promoted").handle();
@@ -383,25 +385,56 @@ class JdbcCommitterIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only an instance's own memory has the WAL positions of its branches",
-      withExceptions = ConditionTimeoutException.class)
   void alertsIfAFailoverLosesTheRowOfAnInstanceThatHasEnded() throws Exception {
     try (PostgresqlServer primary = PostgresqlServer.createServer();
         PostgresqlServer standby = primary.createStandby()) {
       try (var ended = openCheckout(primary.getUrl())) {
         primary.runSql("CREATE TABLE carts (id text)");
         commitSql(ended, "unreported", "INSERT INTO carts VALUES ('lost')");
+        assertThat(ended.alerts).isEmpty();
       }
       primary.crashServer();
       standby.startServer();
       standby.promoteServer();
       primary.startServer();
 
-      try (var successor = openCheckout(standby.getUrl())) {
-        await().atMost(Duration.ofSeconds(5)).until(() -> !successor.alerts.isEmpty());
-      }
+      checkFailoverIsReportedOnce(standby);
+      // The return to the former primary loses the standby's later rows.
+      checkFailoverIsReportedOnce(primary);
     }
+  }
+
+  private static void checkFailoverIsReportedOnce(PostgresqlServer server) {
+    try (var successor = openCheckout(server.getUrl())) {
+      await().atMost(TIMEOUT).until(() -> !successor.alerts.isEmpty());
+      BranchAlert alert = successor.alerts.get(0);
+      assertThat(alert.cause()).isInstanceOf(DatabaseFailoverException.class);
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> successor.admin.getStatus(alert.handle()).state() == State.COMMITTED);
+    }
+    try (var later = openCheckout(server.getUrl())) {
+      await().during(Duration.ofMillis(1_500)).atMost(TIMEOUT).until(later.alerts::isEmpty);
+    }
+  }
+
+  /** A managed service may withhold them. */
+  @Test
+  void commitsAndSettlesWithoutTheWalFunctions() throws SQLException {
+    database.runSql("CREATE DATABASE managed OWNER " + PostgresqlServer.APPLICATION_ROLE);
+    database.runSql("managed", "REVOKE ALL ON FUNCTION pg_walfile_name FROM PUBLIC");
+
+    try (var instance = openCheckout(database.getUrl().replace("/postgres?", "/managed?"))) {
+      instance.addHook(
+          Step.DECIDED,
+          original -> {
+            throw new XAException(XAException.XAER_RMFAIL);
+          });
+      commitSql(instance, "managed", "CREATE TABLE carts AS SELECT 'cart' AS id");
+      waitUntilSettled();
+    }
+
+    assertThat(database.runSql("managed", "SELECT id FROM carts")).containsExactly("cart");
   }
 
   @Test
@@ -541,6 +574,36 @@ class JdbcCommitterIT {
     assertThat(commitOrder("database-" + step).duplicate()).isEqualTo(isCommitted);
   }
 
+  /** A committer with hooks opens a connection for each call, so this one has none. */
+  @Test
+  void commitsOnceThroughADatabaseCrashOnAReusedConnection() throws SQLException {
+    try (var committer = checkout.openDirectCommitter(checkout.dataSource)) {
+      Outcome first =
+          committer.commitWork(
+              "before-reuse", connection -> JdbcCheckout.insertOrder(connection, "before-reuse"));
+      assertThat(first).isInstanceOf(Committed.class);
+
+      assertThatThrownBy(
+              () ->
+                  committer.commitWork(
+                      "reuse",
+                      connection -> {
+                        var records = JdbcCheckout.insertOrder(connection, "reuse");
+                        assertDoesNotThrow(database::crashServer);
+                        assertDoesNotThrow(database::startServer);
+                        return records;
+                      }))
+          .isInstanceOf(SQLException.class);
+
+      Outcome retried =
+          committer.commitWork(
+              "reuse", connection -> JdbcCheckout.insertOrder(connection, "reuse"));
+      assertThat(retried)
+          .isInstanceOfSatisfying(
+              Committed.class, committed -> assertThat(committed.duplicate()).isFalse());
+    }
+  }
+
   /**
    * The client sends nothing until the branch is prepared, so the earlier steps are one case for
    * the cluster.
@@ -610,6 +673,13 @@ class JdbcCommitterIT {
       var result = TestCluster.runCommand(arguments.toArray(String[]::new));
       assertThat(result.exitCode()).as(result.error()).isZero();
     }
+  }
+
+  /** Omits the alert for the failover as a whole. */
+  private static List<BranchAlert> listBranchAlerts(JdbcCheckout instance) {
+    return instance.alerts.stream()
+        .filter(alert -> !(alert.cause() instanceof DatabaseFailoverException))
+        .toList();
   }
 
   private static JdbcCheckout openCheckout(String url) {

@@ -70,11 +70,11 @@ record PostgresqlServer(Path directory, int port) implements AutoCloseable {
   }
 
   String getUrl() {
-    return getUrl(APPLICATION_ROLE);
+    return getUrl("postgres", APPLICATION_ROLE);
   }
 
-  private String getUrl(String role) {
-    return "jdbc:postgresql://127.0.0.1:%d/postgres?user=%s".formatted(port, role);
+  private String getUrl(String databaseName, String role) {
+    return "jdbc:postgresql://127.0.0.1:%d/%s?user=%s".formatted(port, databaseName, role);
   }
 
   void startServer() throws IOException {
@@ -89,8 +89,12 @@ record PostgresqlServer(Path directory, int port) implements AutoCloseable {
 
   /** Runs as a superuser, and returns the first column of the result, if there is one. */
   List<String> runSql(String sql) throws SQLException {
+    return runSql("postgres", sql);
+  }
+
+  List<String> runSql(String databaseName, String sql) throws SQLException {
     List<String> values = new ArrayList<>();
-    try (Connection connection = DriverManager.getConnection(getUrl(USER_NAME));
+    try (Connection connection = DriverManager.getConnection(getUrl(databaseName, USER_NAME));
         Statement statement = connection.createStatement()) {
       if (statement.execute(sql)) {
         for (ResultSet rows = statement.getResultSet(); rows.next(); ) {

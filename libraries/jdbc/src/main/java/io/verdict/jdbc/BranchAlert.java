@@ -8,6 +8,8 @@ import io.verdict.protocol.transaction.TransactionHandle;
  * @param cause a {@code VerdictException} if the outcome is lost or this client may not read it;
  *     the transaction then stays prepared and keeps its locks. So it does with an {@code
  *     SQLException}, if the database refuses to settle it. An {@code XAException} if the database
- *     has ended the transaction in another way, or a failover has lost it
+ *     has ended the transaction in another way, or a failover has lost it. A {@link
+ *     DatabaseFailoverException} concerns the whole database, and {@code handle} is then that of a
+ *     transaction without records
  */
 public record BranchAlert(TransactionHandle handle, Exception cause) {}

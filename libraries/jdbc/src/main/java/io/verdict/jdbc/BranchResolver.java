@@ -4,6 +4,7 @@ import io.verdict.client.Committed;
 import io.verdict.client.TransactionStatus.State;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictException;
+import io.verdict.jdbc.PostgresqlSession.Timeline;
 import io.verdict.protocol.transaction.TransactionHandle;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -59,6 +60,7 @@ final class BranchResolver implements AutoCloseable {
   private final XADataSource dataSource;
   private final Consumer<BranchAlert> alertHandler;
   private final FailoverDetector failoverDetector;
+  private final FailoverReporter failoverReporter;
   private final Map<TransactionHandle, Branch> branches = new HashMap<>();
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
@@ -75,11 +77,13 @@ final class BranchResolver implements AutoCloseable {
       UUID clusterId,
       XADataSource dataSource,
       FailoverDetector failoverDetector,
+      FailoverReporter failoverReporter,
       Consumer<BranchAlert> alertHandler) {
     this.admin = admin;
     this.clusterId = clusterId;
     this.dataSource = dataSource;
     this.failoverDetector = failoverDetector;
+    this.failoverReporter = failoverReporter;
     this.alertHandler = alertHandler;
   }
 
@@ -100,6 +104,12 @@ final class BranchResolver implements AutoCloseable {
     try {
       if (session == null) {
         session = new XaSession(dataSource, alertHandler);
+        PostgresqlSession postgresql = session.getPostgresql();
+        if (postgresql == null || postgresql.getDatabaseId() == null) {
+          LOGGER.warn(
+              "No failover of this database can be detected, because it lacks PostgreSQL's WAL"
+                  + " functions. Its standbys must be synchronous");
+        }
       }
       scanBranches(session);
       hasScanFailed = false;
@@ -120,10 +130,13 @@ final class BranchResolver implements AutoCloseable {
         .removeIf(entry -> entry.getValue().loss == null && !prepared.contains(entry.getKey()));
     prepared.forEach(this::getOrAddBranch);
     PostgresqlSession postgresql = database.getPostgresql();
-    if (postgresql != null) {
+    String databaseId = postgresql == null ? null : postgresql.getDatabaseId();
+    if (postgresql != null && databaseId != null) {
+      Timeline timeline = postgresql.getTimeline();
       failoverDetector
-          .takeLostBranches(postgresql)
+          .takeLostBranches(postgresql, timeline)
           .forEach((handle, loss) -> getOrAddBranch(handle).loss = loss);
+      failoverReporter.checkTimeline(databaseId, timeline.number());
     }
     branches.forEach((handle, branch) -> advanceBranch(database, handle, branch));
   }

@@ -47,9 +47,8 @@ final class FailoverDetector {
   }
 
   /** Returns each lost branch once, with the cause for its alert. */
-  Map<TransactionHandle, XAException> takeLostBranches(PostgresqlSession database)
-      throws SQLException {
-    Timeline timeline = database.getTimeline();
+  Map<TransactionHandle, XAException> takeLostBranches(
+      PostgresqlSession database, Timeline timeline) throws SQLException {
     List<Branch> unverified = listOtherTimelines(timeline.number());
     Map<TransactionHandle, XAException> losses = new LinkedHashMap<>();
     if (unverified.isEmpty()) {
@@ -73,7 +72,7 @@ final class FailoverDetector {
     }
     LOGGER.warn(
         "The database has failed over to timeline {}, and may lack {} of this instance's latest {}"
-            + " transactions. Those of instances that have ended cannot be checked",
+            + " transactions",
         timeline.number(),
         losses.size(),
         unverified.size());

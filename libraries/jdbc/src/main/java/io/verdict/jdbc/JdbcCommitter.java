@@ -70,7 +70,7 @@ public final class JdbcCommitter<K, V> implements AutoCloseable {
     this.dataSource = dataSource;
     alertHandler =
         alert -> {
-          LOGGER.error("Database transaction {} needs an operator", alert.handle(), alert.cause());
+          LOGGER.error("The database needs an operator; transaction {}", alert.handle(), alert.cause());
           try {
             applicationHandler.accept(alert);
           } catch (RuntimeException failure) {
@@ -79,7 +79,12 @@ public final class JdbcCommitter<K, V> implements AutoCloseable {
         };
     resolver =
         new BranchResolver(
-            admin, producer.getClusterId(), dataSource, failoverDetector, alertHandler);
+            admin,
+            producer.getClusterId(),
+            dataSource,
+            failoverDetector,
+            new FailoverReporter(producer, admin, alertHandler),
+            alertHandler);
     connectionPermits = new Semaphore(maxConnectionCount, /* fair= */ true);
   }
 

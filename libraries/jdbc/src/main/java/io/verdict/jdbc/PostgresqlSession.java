@@ -6,11 +6,8 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
 import java.sql.Statement;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import javax.sql.XAConnection;
@@ -21,40 +18,49 @@ final class PostgresqlSession {
   /** A WAL file's name begins with its timeline. This fails on a standby. */
   private static final String WAL_FILE_NAME = "pg_walfile_name(pg_current_wal_insert_lsn())";
 
+  /** Undefined function, insufficient privilege, unsupported feature, and missing prerequisite. */
+  private static final Set<String> UNAVAILABLE_FUNCTION_STATES =
+      Set.of("42883", "42501", "0A000", "55000");
+
   /**
    * @param startLsn where the replay before the promotion ended; empty after a clean restart
    */
   record Timeline(long number, OptionalLong startLsn) {}
 
   private final XAConnection xaConnection;
-
-  // The state in which the data source returned the connection.
   private final String role;
-  private final List<String> settingNames = new ArrayList<>();
-  private final List<String> settingValues = new ArrayList<>();
-  private final boolean isReadOnly;
-  private final int holdability;
-  private final int networkTimeoutMillis;
-  private final Map<String, Class<?>> typeMap;
+  private final @Nullable String databaseId;
 
   private PostgresqlSession(XAConnection xaConnection, Connection connection) throws SQLException {
     this.xaConnection = xaConnection;
-    isReadOnly = connection.isReadOnly();
-    holdability = connection.getHoldability();
-    networkTimeoutMillis = connection.getNetworkTimeout();
-    typeMap = Map.copyOf(connection.getTypeMap());
     try (Statement statement = connection.createStatement()) {
       role = readRow(statement.executeQuery("SELECT current_setting('role')")).getString(1);
-      ResultSet rows =
-          statement.executeQuery(
-              "SELECT name, current_setting(name) FROM pg_settings WHERE source = 'session'");
-      while (rows.next()) {
-        settingNames.add(rows.getString(1));
-        settingValues.add(rows.getString(2));
-      }
+      databaseId = probeWalFunctions(statement);
     }
-    settingNames.add("role");
-    settingValues.add(role);
+  }
+
+  /** Returns the database's id, or null if a managed service withholds one of the functions. */
+  private static @Nullable String probeWalFunctions(Statement statement) throws SQLException {
+    try {
+      return readRow(
+              statement.executeQuery(
+                  "SELECT system_identifier || '/' || pg_database.oid, pg_last_wal_replay_lsn(),"
+                      + " CASE WHEN NOT pg_is_in_recovery() THEN "
+                      + WAL_FILE_NAME
+                      + " END FROM pg_control_system(), pg_database"
+                      + " WHERE datname = current_database()"))
+          .getString(1);
+    } catch (SQLException failure) {
+      if (UNAVAILABLE_FUNCTION_STATES.contains(String.valueOf(failure.getSQLState()))) {
+        return null;
+      }
+      throw failure;
+    }
+  }
+
+  /** Returns an id that the database shares only with its standbys, or null without WAL functions. */
+  @Nullable String getDatabaseId() {
+    return databaseId;
   }
 
   /** Returns null for another database. Requires an unused connection. */
@@ -73,7 +79,7 @@ final class PostgresqlSession {
    * <p>It also fails after a failed statement, when PostgreSQL would execute PREPARE TRANSACTION as
    * a successful ROLLBACK. That is far cheaper than a list of all prepared branches.
    *
-   * @return null if the branch has written nothing
+   * @return null if the branch has written nothing, or without WAL functions
    */
   @Nullable WalPosition finishStatements(Connection branchConnection) throws SQLException {
     // Closing a logical connection does not end its branch.
@@ -81,14 +87,17 @@ final class PostgresqlSession {
         branchConnection.isClosed() ? xaConnection.getConnection() : branchConnection;
     try (PreparedStatement statement =
         connection.prepareStatement(
-            "SET CONSTRAINTS ALL IMMEDIATE; SELECT set_config('role', ?, false), "
-                + WAL_FILE_NAME
-                + ", pg_current_wal_insert_lsn() - '0/0', txid_current_if_assigned()")) {
+            "SET CONSTRAINTS ALL IMMEDIATE; SELECT set_config('role', ?, false)"
+                + (databaseId == null
+                    ? ""
+                    : ", "
+                        + WAL_FILE_NAME
+                        + ", pg_current_wal_insert_lsn() - '0/0', txid_current_if_assigned()"))) {
       statement.setString(1, role);
       statement.execute();
       statement.getMoreResults();
       ResultSet row = readRow(statement.getResultSet());
-      return row.getObject(4) == null
+      return databaseId == null || row.getObject(4) == null
           ? null
           : new WalPosition(parseTimeline(row.getString(2)), row.getLong(3), row.getLong(4));
     } catch (SQLException failure) {
@@ -96,29 +105,6 @@ final class PostgresqlSession {
           "The database cannot prepare the transaction: " + failure.getMessage(),
           failure.getSQLState(),
           failure);
-    }
-  }
-
-  /**
-   * Restores the connection's initial state between branches. Returns false if the server is
-   * read-only, like a demoted primary, to which a new connection may no longer lead.
-   */
-  boolean resetState() throws SQLException {
-    try (Connection connection = xaConnection.getConnection();
-        Statement discard = connection.createStatement();
-        PreparedStatement restore =
-            connection.prepareStatement(
-                "SELECT current_setting('transaction_read_only') = 'off',"
-                    + " count(set_config(name, value, false))"
-                    + " FROM unnest(?::text[], ?::text[]) AS setting(name, value)")) {
-      connection.setNetworkTimeout(Runnable::run, networkTimeoutMillis);
-      connection.setReadOnly(isReadOnly);
-      connection.setHoldability(holdability);
-      connection.setTypeMap(new HashMap<>(typeMap));
-      discard.execute("DISCARD ALL");
-      restore.setArray(1, connection.createArrayOf("text", settingNames.toArray()));
-      restore.setArray(2, connection.createArrayOf("text", settingValues.toArray()));
-      return readRow(restore.executeQuery()).getBoolean(1);
     }
   }
 
@@ -155,7 +141,7 @@ final class PostgresqlSession {
     return Long.parseLong(walFileName.substring(0, 8), 16);
   }
 
-  private static ResultSet readRow(ResultSet result) throws SQLException {
+  static ResultSet readRow(ResultSet result) throws SQLException {
     if (!result.next()) {
       throw new SQLException("The database returned no row");
     }

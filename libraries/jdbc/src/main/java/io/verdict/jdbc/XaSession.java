@@ -26,17 +26,18 @@ final class XaSession implements AutoCloseable {
   private final XAConnection xaConnection;
   private final Consumer<BranchAlert> alertHandler;
   private final @Nullable PostgresqlSession postgresql;
-  private final boolean hasDriverDataSource;
+  private final @Nullable InitialState initialState;
   private boolean isIdle = true;
   private @Nullable WalPosition position;
 
   XaSession(XADataSource dataSource, Consumer<BranchAlert> alertHandler) throws SQLException {
     this.alertHandler = alertHandler;
-    hasDriverDataSource =
+    boolean hasDriverDataSource =
         dataSource.getClass().getName().equals("org.postgresql.xa.PGXADataSource");
     xaConnection = dataSource.getXAConnection();
     try {
       postgresql = PostgresqlSession.openSession(xaConnection);
+      initialState = hasDriverDataSource ? new InitialState(xaConnection) : null;
     } catch (SQLException | RuntimeException failure) {
       close();
       throw failure;
@@ -60,7 +61,7 @@ final class XaSession implements AutoCloseable {
    */
   boolean resetSession() {
     try {
-      return isIdle && hasDriverDataSource && postgresql != null && postgresql.resetState();
+      return isIdle && initialState != null && initialState.restoreState();
     } catch (SQLException | RuntimeException failure) {
       LOGGER.debug("Cannot reset a database connection", failure);
       return false;
