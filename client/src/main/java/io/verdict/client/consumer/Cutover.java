@@ -43,7 +43,7 @@ public final class Cutover {
   /**
    * Declares that the group has processed no record of {@code topic}.
    *
-   * @throws IllegalArgumentException if the group's offsets contradict that
+   * @throws IllegalArgumentException if the group's offsets or its cutover contradict that
    */
   public static SortedMap<Integer, Long> declareNone(
       Map<?, ?> properties, String groupId, String topic) {
@@ -94,7 +94,7 @@ public final class Cutover {
       UUID clusterId = admin.describeCluster().clusterId();
       UUID topicId = admin.describeTopic(topic).topicId();
       if (expectsNoOffsets) {
-        checkNothingProcessed(group, clusterId, topic);
+        checkNothingProcessed(group, store, clusterId, topic, topicId);
       }
       return storeCutover(group, store, clusterId, topic, topicId, selectOffsets);
     } catch (CommitFailedException failure) {
@@ -104,26 +104,34 @@ public final class Cutover {
     }
   }
 
-  /** The records below another consumer's offsets have no claims, so a rewind repeats them. */
-  static void checkNothingProcessed(Consumer<?, ?> group, UUID clusterId, String topic) {
+  /**
+   * The records below another consumer's offsets or below a cutover have no claims, so a rewind
+   * repeats them.
+   */
+  static void checkNothingProcessed(
+      Consumer<?, ?> group, Consumer<?, ?> store, UUID clusterId, String topic, UUID topicId) {
     Set<TopicPartition> partitions = listPartitions(group, topic);
     Map<TopicPartition, OffsetAndMetadata> groupOffsets = group.committed(partitions);
+    Map<TopicPartition, OffsetAndMetadata> storedOffsets = store.committed(partitions);
     SortedMap<Integer, Long> processedOffsets = new TreeMap<>();
     group
         .beginningOffsets(partitions)
         .forEach(
             (partition, startOffset) -> {
               OffsetAndMetadata offset = groupOffsets.get(partition);
+              Optional<CompletedRange> copy = CompletedRange.decodeCopy(clusterId, offset);
               long processedOffset =
-                  offset == null || CompletedRange.decodeCopy(clusterId, offset).isPresent()
-                      ? 0
-                      : offset.offset();
+                  Stream.of(copy, CompletedRange.decodeRange(clusterId, storedOffsets.get(partition)))
+                      .flatMap(Optional::stream)
+                      .filter(range -> range.matchesTopic(topicId))
+                      .mapToLong(CompletedRange::getCutoverOffset)
+                      .reduce(offset == null || copy.isPresent() ? 0 : offset.offset(), Math::max);
               processedOffsets.put(
                   partition.partition(), processedOffset > startOffset ? processedOffset : 0);
             });
     if (processedOffsets.values().stream().anyMatch(offset -> offset > 0)) {
       throw new IllegalArgumentException(
-          "The group has offsets in topic '%s'. To continue at them, declare --offsets %s"
+          "The group has offsets or a cutover in topic '%s'. To continue at them, declare --offsets %s"
               .formatted(
                   topic,
                   processedOffsets.entrySet().stream()

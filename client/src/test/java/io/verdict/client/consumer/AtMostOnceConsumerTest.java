@@ -192,12 +192,30 @@ class AtMostOnceConsumerTest {
   void refusesToDeclareThatAGroupWithOffsetsHasProcessedNothing() {
     MockConsumer<String, String> group = createGroup();
     group.assign(Set.of(PARTITION));
-    Cutover.checkNothingProcessed(group, clusterId, "orders");
+    checkNothingProcessed(group);
 
     group.commitSync(Map.of(PARTITION, new OffsetAndMetadata(10)));
 
-    assertThatThrownBy(() -> Cutover.checkNothingProcessed(group, clusterId, "orders"))
+    assertThatThrownBy(() -> checkNothingProcessed(group))
         .hasMessageContaining("--offsets 0=10,1=0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesToDeclareThatAGroupWithACutoverHasProcessedNothing(boolean wasReset) {
+    MockConsumer<String, String> group = createGroup();
+    group.assign(Set.of(PARTITION));
+    declareCutover(10);
+    if (!wasReset) {
+      group.commitSync(rangeStore.committed(Set.of(PARTITION)));
+    }
+
+    assertThatThrownBy(() -> checkNothingProcessed(group))
+        .hasMessageContaining("--offsets 0=10,1=0");
+  }
+
+  private void checkNothingProcessed(MockConsumer<String, String> group) {
+    Cutover.checkNothingProcessed(group, rangeStore, clusterId, "orders", topicId.orElseThrow());
   }
 
   @Test
