@@ -8,4 +8,4 @@
 
 **Test.** `EmptyBrokerListTest.disconnectsLibrdkafkaAfterAnsweringItsNextRequest`, which failed without the fix. With librdkafka 2.14.1 the tester's case now succeeds after 6 s, as the broker returns. So does a call on a new cluster whose first broker starts 25 s after the client.
 
-**Not changed.** The tester first saw this after `verdict health --wait` had passed on a new cluster. That is confirmed: a lone controller is `Healthy.` The controllers do not know a broker before it registers, so `health` cannot wait for it. The manual now says so.
+**Not changed.** The tester first saw this after `verdict health --wait` had passed on a new cluster. That is confirmed: a lone controller is `Healthy.` The controllers do not know a broker before it registers, so `health` cannot wait for it. Release 0.5.0 [waits for the first broker](../cluster/health-passes-without-a-broker.md).

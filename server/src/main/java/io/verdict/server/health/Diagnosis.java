@@ -38,7 +38,7 @@ public final class Diagnosis {
     cluster = survey.cluster();
     checkFence();
     checkControllers();
-    checkForeignNodes();
+    checkBrokers();
     checkControllerLists();
     checkPartitions();
     checkVersion();
@@ -118,7 +118,7 @@ public final class Diagnosis {
   }
 
   /** With brokers of its own, the cluster is in use, and the other nodes are at fault. */
-  private void checkForeignNodes() {
+  private void checkBrokers() {
     List<Integer> nodeIds =
         survey
             .listGroupStates()
@@ -134,6 +134,11 @@ public final class Diagnosis {
               ("The controllers have no broker, and reject nodes %s, which belong to another cluster."
                       + " Check whether the controllers started with empty data directories.")
                   .formatted(nodeIds)));
+    } else if (cluster.hasQuorum()
+        && cluster.brokers().isEmpty()
+        && survey.nodes().stream().allMatch(node -> cluster.isController(node.id()))) {
+      problems.add(
+          new Problem(Kind.NO_BROKER, null, "No broker has registered, so no topic can be created."));
     }
   }
 

@@ -25,6 +25,8 @@ public record Problem(
     NO_DISK_SPACE(Status.OUTAGE),
     PARTITIONS_OFFLINE(Status.OUTAGE),
     SECOND_CLUSTER(Status.OUTAGE),
+    /** The controllers know no broker before it registers, so they can miss only all of them. */
+    NO_BROKER(Status.DEGRADED),
     NODE_UNREACHABLE(Status.DEGRADED),
     NODE_ISOLATED(Status.DEGRADED),
     NODE_IMPAIRED(Status.DEGRADED),

@@ -66,6 +66,17 @@ class ClusterSurveyTest {
   }
 
   @Test
+  void clusterWithoutABrokerIsNotHealthy() {
+    Diagnosis diagnosis =
+        new Diagnosis(createSurvey(2, createNode(1, GroupIds.METADATA, SHARD, 256, 257)));
+
+    assertThat(diagnosis.getProblems())
+        .extracting(Problem::kind)
+        .containsExactly(Problem.Kind.NO_BROKER);
+    assertThat(diagnosis.getStatus()).isEqualTo(Problem.Status.DEGRADED);
+  }
+
+  @Test
   void newPartitionHidesNoOfflineOne() {
     assertThat(createSurvey(2, createNode(1), createNode(11, 256, 258)).countOfflinePartitions())
         .isOne();
