@@ -471,6 +471,38 @@ class MetadataRecoveryTest {
   }
 
   @Test
+  void listsTheRecordsOfAnImportedBrokerWhoseCommitWasLost() throws IOException {
+    int groupId = createTopicWithRecords("single", 1);
+    SimulatedNode broker = scenario.cluster.getHosts(groupId).get(0);
+    getSurvivor().killProcess();
+    scenario.runFor(Duration.ofSeconds(5));
+    VerdictProducer<String, String> producer = openProducer();
+    Transaction transaction = producer.beginTransaction();
+    producer.sendRecord(transaction, new ProducerRecord<>("single", 0, "lost-order", "order"));
+    assertThat(waitFor(producer.commitTransactionAsync(transaction))).isInstanceOf(Committed.class);
+    broker.losePower();
+    loseControllerMajority();
+    new SimulatedRecovery(scenario).recoverCluster(List.of(broker));
+
+    Findings findings = new SimulatedRecovery(scenario).importBroker(broker);
+    scenario.runFor(Duration.ofSeconds(30));
+
+    int importedGroupId = requireNonNull(getMetadata().getTopic("__recovered-1")).groupIds()[0];
+    assertThat(new OutcomeClients(scenario).countRecords(importedGroupId)).isEqualTo(RECORD_COUNT);
+    assertThat(findings.undeliveredBatches())
+        .containsExactly(
+            new Findings.UndeliveredBatch(
+                transaction.getHandle().toString(),
+                null,
+                importedGroupId,
+                "__recovered-1",
+                0,
+                RECORD_COUNT,
+                1,
+                List.of("lost-order")));
+  }
+
+  @Test
   void refusesToImportABrokerOfTheCurrentGeneration() {
     createTopicWithRecords("current", 3);
 
@@ -633,14 +665,17 @@ class MetadataRecoveryTest {
     return groupId;
   }
 
+  private VerdictProducer<String, String> openProducer() {
+    return waitFor(
+        VerdictProducer.openAsync(
+            scenario.cluster.createClientConfig(),
+            new StringSerializer(),
+            new StringSerializer(),
+            startClientLoop()));
+  }
+
   private void commitRecords(String topic) {
-    VerdictProducer<String, String> producer =
-        waitFor(
-            VerdictProducer.openAsync(
-                scenario.cluster.createClientConfig(),
-                new StringSerializer(),
-                new StringSerializer(),
-                startClientLoop()));
+    VerdictProducer<String, String> producer = openProducer();
     Transaction transaction = producer.beginTransaction();
     for (int count = 0; count < RECORD_COUNT; count++) {
       producer.sendRecord(transaction, new ProducerRecord<>(topic, 0, "key", "order"));

@@ -1,5 +1,7 @@
 package io.verdict.server.partition.log;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Streams;
 import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.transaction.TransactionId;
@@ -8,7 +10,9 @@ import io.verdict.server.raft.Snapshot;
 import io.verdict.server.raft.SnapshotContent;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,12 +21,14 @@ import org.jspecify.annotations.Nullable;
  * @param unmarkedIds the transactions that are open at the commit index, or that a later entry
  *     writes
  * @param deferredIds the transactions with a batch that has no offsets at the end of the log
+ * @param openIds the other transactions that have no marker at the end of the log
  */
 public record StoredPartition(
     long endOffset,
     CompactedCopy.@Nullable MissingOffset missingOffset,
     List<TransactionId> unmarkedIds,
-    @TaggedField(0) List<TransactionId> deferredIds) {
+    @TaggedField(0) List<TransactionId> deferredIds,
+    @TaggedField(1) List<TransactionId> openIds) {
 
   /** Replays {@code replica}, whose retained entries follow {@code baseSnapshot}. */
   public static StoredPartition readPartition(StoppedReplica replica, Snapshot baseSnapshot) {
@@ -55,19 +61,22 @@ public record StoredPartition(
         PartitionSnapshot.decodeSnapshot(SnapshotContent.decode(baseSnapshot).state())
             .base()
             .nextOffset();
+    Map<Boolean, List<TransactionId>> undecidedIds = groupUndecidedIdsByDeferral(replica);
     return new StoredPartition(
         endOffset[0],
         copy.findMissingOffset(baseSnapshot.index(), firstWriteOffset),
         List.copyOf(unmarkedIds),
-        listDeferredIds(replica));
+        requireNonNull(undecidedIds.get(true)),
+ requireNonNull(undecidedIds.get(false)));
   }
 
-  private static List<TransactionId> listDeferredIds(StoppedReplica replica) {
+  private static Map<Boolean, List<TransactionId>> groupUndecidedIdsByDeferral(StoppedReplica replica) {
     PartitionReplayer replayer = new PartitionReplayer(replica.readSnapshotState());
     replica.visitCommands((payload, index) -> replayer.applyEntry(replica.getTerm(index), payload));
     return Streams.stream(replayer.state.getUndecidedTransactions())
-        .filter(PartitionTransaction::isDeferred)
-        .map(transaction -> transaction.id)
-        .toList();
+        .collect(
+            Collectors.partitioningBy(
+                PartitionTransaction::isDeferred,
+                Collectors.mapping(transaction -> transaction.id, Collectors.toList())));
   }
 }

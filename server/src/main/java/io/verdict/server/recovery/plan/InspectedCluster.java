@@ -13,6 +13,7 @@ import io.verdict.server.recovery.inspect.NodeSummary;
 import io.verdict.server.recovery.inspect.ReplicaSummary;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -87,13 +88,17 @@ public final class InspectedCluster {
 
   /** Returns the transactions that every node's inspection must have searched for. */
   public List<TransactionId> listUnsettledIds() {
-    return createSettler().listUnsettledIds();
+    Set<TransactionId> ids = new LinkedHashSet<>(createSettler().listUnsettledIds());
+    for (NodeSummary node : importedNodes.values()) {
+      node.replicas().forEach(replica -> ids.addAll(requireNonNull(replica.partition()).openIds()));
+    }
+    return List.copyOf(ids);
   }
 
   /** Returns the nodes that must be inspected again, with {@link #listUnsettledIds}. */
   public List<Integer> listUnsearchedNodeIds() {
     List<TransactionId> ids = listUnsettledIds();
-    return listNodes().stream()
+    return listNodesWithImported().stream()
         .filter(node -> !Set.copyOf(node.outcomes().searchedIds()).containsAll(ids))
         .map(NodeSummary::getNodeId)
         .toList();
@@ -123,6 +128,10 @@ public final class InspectedCluster {
 
   List<NodeSummary> listImportedNodes() {
     return List.copyOf(importedNodes.values());
+  }
+
+  NodeSummary getImportedNode(int nodeId) {
+    return requireNonNull(importedNodes.get(nodeId));
   }
 
   /** Returns the nodes that need the plan, by id. */

@@ -15,6 +15,7 @@ import io.verdict.server.recovery.inspect.ReplicaSummary;
 import io.verdict.server.recovery.plan.Findings.UndeliveredBatch;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -99,20 +100,41 @@ public record OutcomeSettler(List<NodeSummary> nodes, Map<Integer, LostShard> sh
             Comparator.comparingInt(FoundOutcomes.Batch::groupId)
                 .thenComparingLong(FoundOutcomes.Batch::baseOffset))
         .map(
-            batch -> describeBatch(batch, keysById.get(batch.transactionId()), clusterId, metadata))
+            batch -> describeBatch(batch, batch.groupId(), keysById.get(batch.transactionId()), clusterId, metadata))
+        .toList();
+  }
+
+  /**
+   * Returns the batches of an imported replica's open transactions, unless a marker of this
+   * generation shows the outcome. The earlier recovery may have lost their commits.
+   *
+   * @param newGroupId the group as which {@code replica} continues
+   */
+  List<UndeliveredBatch> listUndeliveredBatches(
+      NodeSummary importedNode,
+      ReplicaSummary replica,
+      int newGroupId,
+      UUID clusterId,
+      ClusterMetadata metadata) {
+    Set<TransactionId> ids = new HashSet<>(requireNonNull(replica.partition()).openIds());
+    ids.removeAll(listMarkedIds(marker -> true));
+    return importedNode.outcomes().batches().stream()
+        .filter(batch -> batch.groupId() == replica.groupId() && ids.contains(batch.transactionId()))
+        .map(batch -> describeBatch(batch, newGroupId, null, clusterId, metadata))
         .toList();
   }
 
   private static UndeliveredBatch describeBatch(
       FoundOutcomes.Batch batch,
+      int groupId,
       @Nullable String idempotencyKey,
       UUID clusterId,
       ClusterMetadata metadata) {
-    PartitionMetadata partition = metadata.getPartition(batch.groupId());
+    PartitionMetadata partition = metadata.getPartition(groupId);
     return new UndeliveredBatch(
         new TransactionHandle(clusterId, batch.transactionId()).toString(),
         idempotencyKey,
-        batch.groupId(),
+        groupId,
         partition == null ? null : requireNonNull(metadata.getTopic(partition.topicId())).name(),
         partition == null ? -1 : partition.partitionIndex(),
         batch.baseOffset(),

@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -58,6 +59,7 @@ final class PartitionPlanner {
   final List<AffectedPartition> lostPartitions = new ArrayList<>();
   final List<AffectedPartition> movedPartitions = new ArrayList<>();
   final List<AffectedPartition> unknownPartitions = new ArrayList<>();
+  final Map<Integer, ReplicaSummary> importedReplicasByGroupId = new TreeMap<>();
 
   private final InspectedCluster cluster;
   private final SurvivingMetadata base;
@@ -256,6 +258,7 @@ final class PartitionPlanner {
     for (int index = 0; index < replicas.size(); index++) {
       ReplicaSummary replica = replicas.get(index);
       int groupId = firstGroupId + index;
+      importedReplicasByGroupId.put(groupId, replica);
       int epoch = Math.toIntExact(replica.currentTerm() + 1);
       int[] nodeIds = {replica.getNodeId()};
       edits.moveReplica(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.message.LossMessage.Generation;
+import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.MetadataDelta.SetClusterSettings;
 import io.verdict.protocol.net.Versions;
 import io.verdict.server.controller.MetadataRestore;
@@ -14,6 +15,7 @@ import io.verdict.server.identity.StagedRecovery;
 import io.verdict.server.recovery.inspect.NodeSummary;
 import io.verdict.server.recovery.inspect.ReplicaSummary;
 import io.verdict.server.recovery.plan.Findings.RecoveredGroup;
+import io.verdict.server.recovery.plan.Findings.UndeliveredBatch;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -106,7 +108,7 @@ public final class RecoveryPlanner {
             partitions.movedPartitions,
             partitions.unknownPartitions,
             base.isOutdated() ? RetentionSuspension.listSuspendedSettings(base.image()) : Map.of(),
-            settler.listUndeliveredBatches(clusterId, draft.getImage()),
+            listUndeliveredBatches(settler, partitions.importedReplicasByGroupId),
             listDefects());
     boolean needsRecovery =
         Stream.of(
@@ -116,6 +118,24 @@ public final class RecoveryPlanner {
                 findings.unknownPartitions())
             .anyMatch(list -> !list.isEmpty());
     return new RecoveryPlan(clusterId, needsRecovery ? createParts() : Map.of(), findings);
+  }
+
+  private List<UndeliveredBatch> listUndeliveredBatches(
+      OutcomeSettler settler, Map<Integer, ReplicaSummary> importedReplicasByGroupId) {
+    UUID clusterId = cluster.getFounding().clusterId();
+    ClusterMetadata metadata = draft.getImage();
+    List<UndeliveredBatch> batches =
+        new ArrayList<>(settler.listUndeliveredBatches(clusterId, metadata));
+    importedReplicasByGroupId.forEach(
+        (groupId, replica) ->
+            batches.addAll(
+                settler.listUndeliveredBatches(
+                    cluster.getImportedNode(replica.getNodeId()),
+                    replica,
+                    groupId,
+                    clusterId,
+                    metadata)));
+    return batches;
   }
 
   private void continueMetadataLog() {

@@ -1,0 +1,33 @@
+#!/usr/bin/env bash
+# A broker fails directly after a commit, which a recovery without that broker then loses. A second recovery imports it.
+# The marker can precede the failure, so a run in which the record is delivered proves nothing.
+set -u
+here=$(cd "$(dirname "$0")" && pwd)
+BASE_PORT=${BASE_PORT:-25500} CONTROLLER_COUNT=3 BROKER_COUNT=2 HEAP_SIZE=384m WORK_DIRECTORY=$(mktemp -d)
+source "$here/../cluster.sh"
+source "$here/../offline-recovery.sh"
+trap '{ stop_cluster; rm -rf "$WORK_DIRECTORY"; } 2> /dev/null' EXIT
+fail_harness() { echo "Harness failure: $1"; exit 2; }
+cd "$WORK_DIRECTORY" || exit 2
+
+start_cluster warm.up.enable=false > /dev/null || fail_harness "the cluster did not start"
+run_verdict topic create orders --partitions 1 --replication-factor 1 > /dev/null || fail_harness "no topic"
+broker_id=$(kcat -L -J -b "$BOOTSTRAP_SERVERS" -t orders | grep -oP '"leader":\K\d+')
+sleep 3
+signal_node KILL 3
+sleep 3
+run_java "$here/LastCommit.java" "$BOOTSTRAP_SERVERS" "$(get_pid "$broker_id")" 2>&1 | grep Committed || fail_harness "no commit"
+cp -a "data$broker_id" excluded
+recover_cluster 1 2 "$broker_id" > /dev/null || fail_harness "the first recovery has failed"
+run_verdict health --wait 90 > /dev/null || fail_harness "the cluster did not recover"
+stop_all_nodes
+rm -rf "data$broker_id"
+mv excluded "data$broker_id"
+"$VERDICT_HOME/bin/verdict" recover --data-dir data* --import-node "$broker_id" --accept-data-loss > plan.txt || fail_harness "$(cat plan.txt)"
+for id in $CONTROLLER_IDS $BROKER_IDS; do start_node "$id"; done
+run_verdict health --wait 90 > /dev/null || fail_harness "the cluster did not restart"
+sleep 10
+
+echo "Expected: last-order is delivered, or the plan lists it"
+run_verdict consume __recovered-1 --from-beginning --exit-at-end | grep last-order || grep 'Undelivered.*last-order' plan.txt ||
+  { echo "Observed: neither"; exit 1; }
