@@ -363,7 +363,9 @@ class JdbcCommitterIT {
         }
         instance.dataSource.setUrl(standby.getUrl());
 
-        await().atMost(TIMEOUT).until(() -> listBranchAlerts(instance).size() >= lostHandles.size());
+        await()
+            .atMost(TIMEOUT)
+            .until(() -> listBranchAlerts(instance).size() >= lostHandles.size());
         assertThat(standby.runSql("SELECT DISTINCT id FROM carts"))
             .containsExactlyInAnyOrder("replicated", "later");
         assertThat(listBranchAlerts(instance))

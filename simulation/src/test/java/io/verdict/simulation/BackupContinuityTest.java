@@ -3,8 +3,6 @@ package io.verdict.simulation;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.common.collect.Iterables;
 import io.verdict.protocol.message.BackupMessage;
@@ -23,8 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** No restore point follows a gap in the store, or joins two histories of the cluster. */
 class BackupContinuityTest extends BackupFixture {
@@ -139,11 +135,9 @@ class BackupContinuityTest extends BackupFixture {
   /**
    * The metadata has not changed since the copies, and the other logs have lost the chain's end.
    */
-  @Test
-  @ExpectedToFail(
-      value = "archiver-misses-rollback: retention has deleted the entries that differ",
-      withExceptions = MultipleFailuresError.class)
-  void refusesARolledBackClusterAfterALongOutageOfTheArchiver() {
+  @ParameterizedTest(name = "isRolledBack={0}")
+  @ValueSource(booleans = {true, false})
+  void refusesAClusterAfterALongOutageOfTheArchiverOnlyIfItWasRolledBack(boolean isRolledBack) {
     scenario.performOperation(
         new AdminOperation.ConfigureTopic(
             TOPIC, Map.of("retention.bytes", "1024", "segment.bytes", "1024"), List.of()));
@@ -153,16 +147,16 @@ class BackupContinuityTest extends BackupFixture {
     commitKey(TOPIC, "lost");
     archiver.createPoint();
 
-    Scenario second = startFromCopies(copies);
+    Scenario second = startFromCopies(isRolledBack ? copies : copyNodes());
     commitKeys(second, "new", 600);
     second.runFor(ofSeconds(40));
 
-    Throwable failure =
-        catchThrowable(
-            new SimulatedArchiver(second.context, second.cluster, store, "archiver")::createPoint);
-
-    assertAll(() -> assertThat(failure).isNotNull());
-    assertThat(failure).hasMessageContaining("rolled back");
+    var restarted = new SimulatedArchiver(second.context, second.cluster, store, "archiver");
+    if (isRolledBack) {
+      assertThatThrownBy(restarted::createPoint).hasMessageContaining("rolled back");
+    } else {
+      assertThat(restarted.createPoint().id().chain()).isEqualTo(1);
+    }
   }
 
   private List<SimulatedNode.Backup> copyNodes() {

@@ -121,7 +121,8 @@ public final class Cutover {
               OffsetAndMetadata offset = groupOffsets.get(partition);
               Optional<CompletedRange> copy = CompletedRange.decodeCopy(clusterId, offset);
               long processedOffset =
-                  Stream.of(copy, CompletedRange.decodeRange(clusterId, storedOffsets.get(partition)))
+                  Stream.of(
+                          copy, CompletedRange.decodeRange(clusterId, storedOffsets.get(partition)))
                       .flatMap(Optional::stream)
                       .filter(range -> range.matchesTopic(topicId))
                       .mapToLong(CompletedRange::getCutoverOffset)

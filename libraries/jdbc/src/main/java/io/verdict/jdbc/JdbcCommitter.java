@@ -70,7 +70,8 @@ public final class JdbcCommitter<K, V> implements AutoCloseable {
     this.dataSource = dataSource;
     alertHandler =
         alert -> {
-          LOGGER.error("The database needs an operator; transaction {}", alert.handle(), alert.cause());
+          LOGGER.error(
+              "The database needs an operator; transaction {}", alert.handle(), alert.cause());
           try {
             applicationHandler.accept(alert);
           } catch (RuntimeException failure) {

@@ -58,7 +58,9 @@ final class PostgresqlSession {
     }
   }
 
-  /** Returns an id that the database shares only with its standbys, or null without WAL functions. */
+  /**
+   * Returns an id that the database shares only with its standbys, or null without WAL functions.
+   */
   @Nullable String getDatabaseId() {
     return databaseId;
   }

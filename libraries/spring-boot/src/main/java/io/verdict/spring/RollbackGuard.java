@@ -84,7 +84,9 @@ final class RollbackGuard {
     return StackWalker.getInstance()
         .walk(
             frames ->
-                frames.filter(frame -> frame.getClassName().startsWith(containerClassName)).findFirst())
+                frames
+                    .filter(frame -> frame.getClassName().startsWith(containerClassName))
+                    .findFirst())
         .filter(frame -> LISTENER_TRANSACTION_METHODS.contains(frame.getMethodName()))
         .isPresent();
   }

@@ -28,8 +28,8 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
 
   /**
    * Wraps the error handler, the rollback processor and the rebalance listener of a configured
-   * {@code container} before it starts. Without transactions or a handler, the container stops instead of skipping a record.
-   * Idempotent.
+   * {@code container} before it starts. Without transactions or a handler, the container stops
+   * instead of skipping a record. Idempotent.
    *
    * @throws IllegalStateException if its listener could skip or repeat records
    */

@@ -32,6 +32,7 @@ public sealed interface BackupMessage extends Message {
    * @param wallClockMillis the controller's time before the shards were held
    * @param endMillis its time after the last step, or 0 from release 0.4. The metadata and the
    *     partitions may have changes up to it
+   * @param leaderRunsByGroupId those of {@link ShardReleased}, for each shard that has any
    */
   @Tag(3)
   record Cut(
@@ -42,8 +43,14 @@ public sealed interface BackupMessage extends Message {
       long wallClockMillis,
       List<Integer> controllerIds,
       List<GroupCut> groups,
-      @TaggedField(0) long endMillis)
+      @TaggedField(0) long endMillis,
+      @TaggedField(1) Map<Integer, List<LeaderRun>> leaderRunsByGroupId)
       implements Response {}
+
+  /** One process has appended a shard's entries from {@code firstIndex} up to the next run. */
+  record LeaderRun(long firstIndex, long incarnationId) {
+    public static final int MAX_RETAINED_COUNT = 1_024;
+  }
 
   /**
    * One group's part of a cut. The last two indexes differ only for a partition.
@@ -83,10 +90,17 @@ public sealed interface BackupMessage extends Message {
    * Confirms that the log ended at the committed {@code index} throughout the hold.
    *
    * @param lossId the id of the shard's last loss, or 0
+   * @param leaderRuns the latest ones, by ascending index; empty before cluster version 5
    */
   @Tag(7)
   record ShardReleased(
-      long requestId, long baseIndex, long index, long logTimeMillis, long lossId, boolean isSealed)
+      long requestId,
+      long baseIndex,
+      long index,
+      long logTimeMillis,
+      long lossId,
+      boolean isSealed,
+      @TaggedField(0) List<LeaderRun> leaderRuns)
       implements Response, NodeOnly {}
 
   /**

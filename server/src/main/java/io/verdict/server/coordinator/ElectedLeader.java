@@ -35,6 +35,7 @@ record ElectedLeader(
                     || record instanceof StateRecord.Abort
                     || record instanceof StateRecord.KeyClosure
                     || record instanceof StateRecord.RenewProducer
+                    || record instanceof StateRecord.NameLeader
                     || record instanceof StateRecord.SetWallClock);
   }
 

@@ -138,7 +138,8 @@ public final class Diagnosis {
         && cluster.brokers().isEmpty()
         && survey.nodes().stream().allMatch(node -> cluster.isController(node.id()))) {
       problems.add(
-          new Problem(Kind.NO_BROKER, null, "No broker has registered, so no topic can be created."));
+          new Problem(
+              Kind.NO_BROKER, null, "No broker has registered, so no topic can be created."));
     }
   }
 

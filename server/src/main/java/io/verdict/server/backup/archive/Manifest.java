@@ -11,6 +11,7 @@ import java.util.List;
  * @param groups those of the cut, by ascending id
  * @param objects the new objects. One group's pieces are in their order
  * @param digests of the last entries of the shards and the metadata. Release 0.4 wrote none
+ * @param shardEnds those of the cut, from cluster version 5
  */
 public record Manifest(
     PointId id,
@@ -20,7 +21,11 @@ public record Manifest(
     List<Integer> controllerIds,
     List<GroupCopy> groups,
     List<DataObject> objects,
-    @TaggedField(0) List<LogDigest> digests) {
+    @TaggedField(0) List<LogDigest> digests,
+    @TaggedField(1) List<ShardEnd> shardEnds) {
+  /** The end of a shard's log, and the process that has appended that entry. */
+  public record ShardEnd(int groupId, long index, long incarnationId) {}
+
   /** The ordinal is stored. */
   public enum Kind {
     /** The chain lacks a part of this round's cut. */

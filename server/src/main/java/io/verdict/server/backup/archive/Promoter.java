@@ -141,6 +141,7 @@ public record Promoter(Archive archive) {
               List.of(),
               List.of(),
               List.of(),
+              List.of(),
               List.of()),
           /* isCompressed= */ false);
       last = archive.findLastManifest(chain);

@@ -184,7 +184,8 @@ final class CopyRound {
         cut.controllerIds(),
         cut.groups().stream().map(group -> getCopy(group).withLogTime(group)).toList(),
         List.copyOf(objects),
-        List.copyOf(digestsByGroupId.values()));
+        List.copyOf(digestsByGroupId.values()),
+        HistoryCheck.listShardEnds(cut));
   }
 
   static BackupException createReadFailure(GroupCut group) {

@@ -1,26 +1,31 @@
 package io.verdict.server.backup.copy;
 
+import com.google.common.collect.Streams;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.message.BackupMessage.Cut;
 import io.verdict.protocol.message.BackupMessage.GroupCut;
+import io.verdict.protocol.message.BackupMessage.LeaderRun;
 import io.verdict.protocol.message.BackupMessage.LogPage;
 import io.verdict.protocol.message.BackupMessage.LogPages;
 import io.verdict.protocol.message.BackupMessage.LogRange;
 import io.verdict.protocol.message.BackupMessage.ReadLogs;
 import io.verdict.server.backup.archive.LogDigest;
 import io.verdict.server.backup.archive.Manifest;
+import io.verdict.server.backup.archive.Manifest.ShardEnd;
 import io.verdict.server.backup.call.BackupException;
 import io.verdict.server.backup.call.Steps;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Checks that the cluster of {@code cut} has the entries at which a manifest ends. Indexes and
  * terms do not show that, since a cluster that was rolled back uses them again. But the last
  * entries of the shards have wall clock times, and those of the metadata have the brokers'
- * incarnation ids.
+ * incarnation ids. From cluster version 5, each shard also remembers its leaders' incarnation ids,
+ * which outlast the entries.
  */
 record HistoryCheck(SourceCluster source, Cut cut) {
   /** An idle shard logs the wall clock in every fifth entry. */
@@ -61,8 +66,32 @@ record HistoryCheck(SourceCluster source, Cut cut) {
     }
   }
 
-  /** It omits the entries that retention has deleted. */
+  static List<ShardEnd> listShardEnds(Cut cut) {
+    return cut.groups().stream()
+        .flatMap(group -> findShardEnd(cut, group.groupId(), group.upperIndex()).stream())
+        .toList();
+  }
+
+  /** Returns nothing if {@code index} precedes the runs that the shard remembers. */
+  private static Optional<ShardEnd> findShardEnd(Cut cut, int groupId, long index) {
+    return Streams.findLast(
+            cut.leaderRunsByGroupId().getOrDefault(groupId, List.of()).stream()
+                .filter(run -> run.firstIndex() <= index))
+        .map(run -> new ShardEnd(groupId, index, run.incarnationId()));
+  }
+
+  private boolean contradictsEnd(ShardEnd end) {
+    int runCount = cut.leaderRunsByGroupId().getOrDefault(end.groupId(), List.of()).size();
+    return findShardEnd(cut, end.groupId(), end.index())
+        .map(actual -> !actual.equals(end))
+        .orElse(runCount < LeaderRun.MAX_RETAINED_COUNT);
+  }
+
+  /** It omits the digests of entries that retention has deleted. */
   CompletableFuture<Void> checkManifest(Manifest manifest) {
+    if (manifest.shardEnds().stream().anyMatch(this::contradictsEnd)) {
+      return CompletableFuture.failedFuture(createRollbackFailure());
+    }
     return Steps.runForEach(
         manifest.digests(),
         1,

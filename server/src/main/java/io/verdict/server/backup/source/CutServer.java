@@ -131,7 +131,8 @@ public final class CutServer {
                                                   cut.wallClockMillis(),
                                                   cut.controllerIds(),
                                                   cut.groups(),
-                                                  cut.endMillis())
+                                                  cut.endMillis(),
+                                                  cut.leaderRunsByGroupId())
                                               : createRefusal(request, failure))));
                   loop.schedule(
                       new BackupTiming(cluster.getTiming())

@@ -12,6 +12,7 @@ import io.verdict.protocol.message.BackupMessage.Cut;
 import io.verdict.protocol.message.BackupMessage.GetLogEnds;
 import io.verdict.protocol.message.BackupMessage.GroupCut;
 import io.verdict.protocol.message.BackupMessage.HoldShard;
+import io.verdict.protocol.message.BackupMessage.LeaderRun;
 import io.verdict.protocol.message.BackupMessage.LogBounds;
 import io.verdict.protocol.message.BackupMessage.LogEnds;
 import io.verdict.protocol.message.BackupMessage.ReleaseShard;
@@ -62,6 +63,7 @@ final class CutTaker {
   private final Map<Integer, LogBounds> lowerBounds = new HashMap<>();
   private final Map<Integer, LogBounds> upperBounds = new HashMap<>();
   private final Map<Integer, GroupCut> groups = new TreeMap<>();
+  private final Map<Integer, List<LeaderRun>> leaderRunsByGroupId = new TreeMap<>();
   private final long[] lossIds;
   private long wallClockMillis;
   private long holdNanos;
@@ -124,6 +126,9 @@ final class CutTaker {
             end -> {
               lossIds[shard] = end.lossId();
               sealedShardCount += end.isSealed() ? 1 : 0;
+              if (!end.leaderRuns().isEmpty()) {
+                leaderRunsByGroupId.put(groupId, end.leaderRuns());
+              }
               groups.put(
                   groupId,
                   new GroupCut(
@@ -281,6 +286,7 @@ final class CutTaker {
         wallClockMillis,
         controllerIds,
         List.copyOf(groups.values()),
-        loop.getWallClockMillis());
+        loop.getWallClockMillis(),
+        leaderRunsByGroupId);
   }
 }

@@ -139,6 +139,13 @@ public sealed interface StateRecord {
   record SetWallClock(long wallClockMillis) implements StateRecord {}
 
   /**
+   * Names the process that appends this entry and the rest of its term, so that a backup can detect
+   * a rollback. It needs cluster version 5.
+   */
+  @Tag(48)
+  record NameLeader(long incarnationId) implements StateRecord {}
+
+  /**
    * Follows {@link DeclareLoss} in its entry, from cluster version 3. Clients get no outcome from
    * the entries in this range, which may be empty, and the loss needs an {@link AcknowledgeLoss}.
    *

@@ -56,6 +56,7 @@ public final class LeaderLog {
   private final EventLoop loop;
   private final CoordinatorConfig config;
   private final int nodeId;
+  private final long incarnationId;
   private final long term;
   private final long startLogTimeMillis;
   private final long startNanos;
@@ -65,6 +66,7 @@ public final class LeaderLog {
   private List<Runnable> unconfirmedTasks = new ArrayList<>();
   private long lastEntryLogTimeMillis;
   private long nextWallClockLogTimeMillis;
+  private boolean hasNamedLeader;
   private boolean flushScheduled;
 
   /** A round is one flush of entries and of a confirmation, which share their packets. */
@@ -102,6 +104,7 @@ public final class LeaderLog {
       long logTimeMillis,
       RequestBudgets shardBudgets) {
     this.nodeId = context.identity().nodeId();
+    this.incarnationId = context.identity().incarnationId();
     this.budgets = shardBudgets.createChildren();
     this.replica = replica;
     this.metadata = context.cluster().getMetadata();
@@ -383,6 +386,10 @@ public final class LeaderLog {
     if (lastEntryLogTimeMillis >= nextWallClockLogTimeMillis) {
       nextWallClockLogTimeMillis = lastEntryLogTimeMillis + WALL_CLOCK_INTERVAL_MILLIS;
       batch.records.add(new StateRecord.SetWallClock(loop.getWallClockMillis()));
+    }
+    if (!hasNamedLeader && metadata.getClusterVersion() >= Versions.V5) {
+      hasNamedLeader = true;
+      batch.records.add(new StateRecord.NameLeader(incarnationId));
     }
     StateLogEntry entry =
         new StateLogEntry(

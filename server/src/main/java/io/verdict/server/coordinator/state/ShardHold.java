@@ -93,7 +93,8 @@ public final class ShardHold {
             index,
             hold.logTimeMillis(),
             loss == null ? 0 : loss.gapEndMillis(),
-            hold.isSealed()));
+            hold.isSealed(),
+            state.listLeaderRuns()));
   }
 
   private void endHold() {

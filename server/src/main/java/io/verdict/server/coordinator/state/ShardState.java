@@ -4,6 +4,7 @@ import static io.verdict.protocol.InvariantViolation.check;
 
 import com.google.common.math.LongMath;
 import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.message.BackupMessage.LeaderRun;
 import io.verdict.protocol.message.CoordinatorMessage.EpochChange;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.Shards;
@@ -39,6 +40,7 @@ public final class ShardState {
   private static final VersionedCodec<ImageV2> CODEC_V2 = new VersionedCodec<>(ImageV2.class, 2);
   private static final VersionedCodec<ImageV3> CODEC_V3 = new VersionedCodec<>(ImageV3.class, 3);
   private static final VersionedCodec<ImageV4> CODEC_V4 = new VersionedCodec<>(ImageV4.class, 4);
+  private static final VersionedCodec<ImageV5> CODEC_V5 = new VersionedCodec<>(ImageV5.class, 5);
 
   /** Far more than a replica can lag by, and small against the 32 bits of a Kafka producer id. */
   private static final long SKIPPED_PRODUCER_IDS = 1 << 24;
@@ -51,6 +53,7 @@ public final class ShardState {
   private final DataLossHistory lossHistory;
   private final WithheldOutcomes withheldOutcomes;
   private final KeyCutovers keyCutovers;
+  private final LeaderHistory leaderHistory;
   private final SettledOutcomes settledOutcomes;
   private final TransactionRegistry registry;
   private final DeletionMarks deletionMarks;
@@ -102,13 +105,20 @@ public final class ShardState {
       boolean isSealed,
       List<KeyCutovers.Cutover> keyCutovers) {}
 
+  /** A snapshot of a log that names its leaders, which needs cluster version 5. */
+  record ImageV5(ImageV4 base, List<LeaderRun> leaderRuns) {}
+
   /** Restores {@code snapshot}, which is empty for the initial state. */
   public ShardState(int shard, int shardCount, ShardStore store, byte[] snapshot) {
     this.shard = shard;
     this.shardCount = shardCount;
     this.store = store;
-    ImageV4 imageV4 =
-        snapshot.length == 0 ? upgradeImage(createInitialImage()) : decodeSnapshot(snapshot);
+    ImageV5 imageV5 =
+        snapshot.length == 0
+            ? new ImageV5(upgradeImage(createInitialImage()), List.of())
+            : decodeSnapshot(snapshot);
+    leaderHistory = new LeaderHistory(imageV5.leaderRuns());
+    ImageV4 imageV4 = imageV5.base();
     settledOutcomes = new SettledOutcomes(imageV4.settlements());
     keyCutovers = new KeyCutovers(imageV4.keyCutovers());
     generationId = imageV4.generationId();
@@ -140,13 +150,13 @@ public final class ShardState {
   public static long readLogTimeMillis(int shard, byte[] snapshot) {
     return snapshot.length == 0
         ? 0
-        : decodeSnapshot(snapshot).base().base().image().logTimesMillis()[shard];
+        : decodeSnapshot(snapshot).base().base().base().image().logTimesMillis()[shard];
   }
 
   public static long readWallClockMillis(byte[] snapshot) {
     return snapshot.length == 0
         ? 0
-        : decodeSnapshot(snapshot).base().base().lossHistory().wallClockMillis();
+        : decodeSnapshot(snapshot).base().base().base().lossHistory().wallClockMillis();
   }
 
   private ImageV2 createInitialImage() {
@@ -157,7 +167,13 @@ public final class ShardState {
         DataLossHistory.Image.EMPTY);
   }
 
-  private static ImageV4 decodeSnapshot(byte[] snapshot) {
+  private static ImageV5 decodeSnapshot(byte[] snapshot) {
+    return CODEC_V5.canDecode(snapshot)
+        ? CODEC_V5.decode(snapshot)
+        : new ImageV5(decodeEarlierSnapshot(snapshot), List.of());
+  }
+
+  private static ImageV4 decodeEarlierSnapshot(byte[] snapshot) {
     if (CODEC.canDecode(snapshot)) {
       return upgradeImage(new ImageV2(CODEC.decode(snapshot), DataLossHistory.Image.EMPTY));
     }
@@ -196,22 +212,26 @@ public final class ShardState {
             outbox.createImage(),
             epochs);
     ImageV2 imageV2 = new ImageV2(image, lossHistory.createImage());
+    ImageV3 imageV3 =
+        new ImageV3(
+            imageV2,
+            registry.createImage(),
+            withheldOutcomes.createImage(),
+            deletionMarks.createImage());
+    List<StateRecord.SettleTransactions> settlements = settledOutcomes.listRecords();
     List<KeyCutovers.Cutover> cutovers = keyCutovers.createImage();
-    boolean needsVersion4 = generationId != 0 || isSealed || !cutovers.isEmpty();
-    if (!registry.isEmpty()
-        || !withheldOutcomes.isEmpty()
-        || !deletionMarks.isEmpty()
-        || needsVersion4) {
-      ImageV3 imageV3 =
-          new ImageV3(
-              imageV2,
-              registry.createImage(),
-              withheldOutcomes.createImage(),
-              deletionMarks.createImage());
-      List<StateRecord.SettleTransactions> settlements = settledOutcomes.listRecords();
-      return settlements.isEmpty() && !needsVersion4
-          ? CODEC_V3.encode(imageV3)
-          : CODEC_V4.encode(new ImageV4(imageV3, settlements, generationId, isSealed, cutovers));
+    ImageV4 imageV4 = new ImageV4(imageV3, settlements, generationId, isSealed, cutovers);
+    List<LeaderRun> leaderRuns = leaderHistory.listRuns();
+
+    // The earliest format that holds the state, because the cluster may have older replicas.
+    if (!leaderRuns.isEmpty()) {
+      return CODEC_V5.encode(new ImageV5(imageV4, leaderRuns));
+    }
+    if (generationId != 0 || isSealed || !cutovers.isEmpty() || !settlements.isEmpty()) {
+      return CODEC_V4.encode(imageV4);
+    }
+    if (!registry.isEmpty() || !withheldOutcomes.isEmpty() || !deletionMarks.isEmpty()) {
+      return CODEC_V3.encode(imageV3);
     }
     return lossHistory.isEmpty() ? CODEC.encode(image) : CODEC_V2.encode(imageV2);
   }
@@ -301,6 +321,8 @@ public final class ShardState {
           new KeyCutovers.Cutover(index, getRunningTimeMillis() - cutover.ageMillis()));
     } else if (record instanceof StateRecord.AcknowledgeLoss) {
       withheldOutcomes.acknowledgeLoss();
+    } else if (record instanceof StateRecord.NameLeader leader) {
+      leaderHistory.addRun(index, leader.incarnationId());
     } else if (record instanceof StateRecord.SetWallClock clock) {
       lossHistory.setWallClock(clock.wallClockMillis());
     } else {
@@ -476,6 +498,10 @@ public final class ShardState {
   /** Returns whether a {@link StateRecord.Seal} forbids further entries. */
   public boolean isSealed() {
     return isSealed;
+  }
+
+  List<LeaderRun> listLeaderRuns() {
+    return leaderHistory.listRuns();
   }
 
   public DataLossHistory getLossHistory() {

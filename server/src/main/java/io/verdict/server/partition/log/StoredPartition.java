@@ -67,10 +67,11 @@ public record StoredPartition(
         copy.findMissingOffset(baseSnapshot.index(), firstWriteOffset),
         List.copyOf(unmarkedIds),
         requireNonNull(undecidedIds.get(true)),
- requireNonNull(undecidedIds.get(false)));
+        requireNonNull(undecidedIds.get(false)));
   }
 
-  private static Map<Boolean, List<TransactionId>> groupUndecidedIdsByDeferral(StoppedReplica replica) {
+  private static Map<Boolean, List<TransactionId>> groupUndecidedIdsByDeferral(
+      StoppedReplica replica) {
     PartitionReplayer replayer = new PartitionReplayer(replica.readSnapshotState());
     replica.visitCommands((payload, index) -> replayer.applyEntry(replica.getTerm(index), payload));
     return Streams.stream(replayer.state.getUndecidedTransactions())

@@ -100,7 +100,13 @@ public record OutcomeSettler(List<NodeSummary> nodes, Map<Integer, LostShard> sh
             Comparator.comparingInt(FoundOutcomes.Batch::groupId)
                 .thenComparingLong(FoundOutcomes.Batch::baseOffset))
         .map(
-            batch -> describeBatch(batch, batch.groupId(), keysById.get(batch.transactionId()), clusterId, metadata))
+            batch ->
+                describeBatch(
+                    batch,
+                    batch.groupId(),
+                    keysById.get(batch.transactionId()),
+                    clusterId,
+                    metadata))
         .toList();
   }
 
@@ -119,7 +125,8 @@ public record OutcomeSettler(List<NodeSummary> nodes, Map<Integer, LostShard> sh
     Set<TransactionId> ids = new HashSet<>(requireNonNull(replica.partition()).openIds());
     ids.removeAll(listMarkedIds(marker -> true));
     return importedNode.outcomes().batches().stream()
-        .filter(batch -> batch.groupId() == replica.groupId() && ids.contains(batch.transactionId()))
+        .filter(
+            batch -> batch.groupId() == replica.groupId() && ids.contains(batch.transactionId()))
         .map(batch -> describeBatch(batch, newGroupId, null, clusterId, metadata))
         .toList();
   }
