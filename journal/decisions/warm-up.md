@@ -42,3 +42,35 @@ So a node that is only a controller now continues its warm-up under traffic, 4 s
 | After | 27 ms | 106 ms; the warm-up took 13 s |
 
 The cost falls on cores that the controller shares. Postponing the return instead would only move the compilation to the next failover.
+
+## Faults in the warm-up
+
+The scratch load ran no failover, so each broker's first one loaded 20 to 45 classes and lambdas on its event loop, and interpreted the takeover. Among 60 brokers nearly every takeover is a first one.
+
+The first 8 s of the load now have faults (`ScratchFaults`): jitter, an isolated node, an fsync stall of all nodes, deposed leaders, and a stopped node. Meanwhile one transaction at a time stays open until it is deferred.
+One call in a hundred aborts, and one repeats a key. The faults come first, because compiled code that refers to an unloaded class is discarded when the class is first needed.
+
+| Choice | Reason |
+|---|---|
+| The nodes' own `FaultInjector`, called in the process | No fault request is served, so the scratch ports offer nothing new |
+| The default timeouts, instead of the longest | A demotion needed 6 s of uptime and half a second of silence. A wrong failover of a scratch node costs nothing |
+| A controller's scratch cluster has three brokers too | Its detector, its appointments and its withdrawals need a broker that can fail |
+| One deadline of 35 s includes the setup | The load still ends after 20 s, so a cluster is ready as early as before |
+
+3 controllers, 6 brokers and the load shared five cores of a busy machine, on JDK 25. They got 3,000 checkouts/s at once, and 1,200/s during the faults. The cells are three alternating runs, in ms, and every check passed.
+
+| | Without faults in the warm-up | With them |
+|---|---|---|
+| The first pause of a broker: longest checkout | 451, 664, 549 | 332, 330, 371 |
+| Its worst second's p50 | 39, 99, 56 | 26, 30, 23 |
+| The kill of a broker in the other cell: worst second's p99 | 207, 251, 257 | 173, 202, 195 |
+| A shard leader's pause: longest checkout | 209, 279, 194 | 205, 237, 181 |
+| A shard leader's kill: longest checkout | 201, 124, 118 | 125, 122, 115 |
+| The onset of jitter: worst second's p99 | 399, 393, 385 | 397, 389, 420 |
+| The cold start: the first second's p99 | 909, 1,163, 1,081 | 1,368, 1,196, 811 |
+| Scratch commits of a node | 11,000 to 20,000 | 4,400 to 13,500 |
+
+So it shortens a broker's failover, and does not measurably change the others. With half a core per node, the faults halve the scratch commits, which did not show in the cold start.
+
+**Wrong guess:** that the storm's onset would gain. Under jitter the nodes discard no compiled code; only the load's JVMs did.
+What remains of a first failover is the clients' cold code, and the compilers of a cluster that has run for less than a minute.

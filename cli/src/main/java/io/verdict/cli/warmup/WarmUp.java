@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +29,9 @@ public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final int COMMIT_COUNT = 20_000;
   private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Also covers the start of the scratch cluster and of its clients. */
+  private static final Duration TOTAL_TIMEOUT = Duration.ofSeconds(35);
 
   /** A restarted node of a loaded cluster has traffic by then. */
   private static final Duration START_DELAY = Duration.ofSeconds(1);
@@ -73,7 +77,8 @@ public final class WarmUp {
   }
 
   /** Returns the number of commits. */
-  private int runLoad() throws IOException, InterruptedException {
+  private int runLoad()
+      throws ExecutionException, IOException, InterruptedException, TimeoutException {
     var unused = node.getServingLoops().join();
     startWalPosition = node.getStorage().getSyncedWalPosition();
     if (dataDirectory.toFile().getUsableSpace() < MIN_USABLE_BYTES
@@ -87,18 +92,22 @@ public final class WarmUp {
     if (!shouldContinue()) {
       return 0;
     }
+    long deadlineNanos = System.nanoTime() + TOTAL_TIMEOUT.toNanos();
     try (Closer resources = Closer.create()) {
       resources.register(this::deleteScratchDirectory);
       var cluster =
           new ScratchCluster(
               roles, security, scratchDirectory, resources, scratchFailure::complete);
-      var load =
-          new ScratchLoad(
-              cluster.createClientProperties(), cluster.countNodes(Role.BROKER), resources);
-      long deadlineNanos = System.nanoTime() + LOAD_TIMEOUT.toNanos();
-      while (load.getCommitCount() < COMMIT_COUNT
-          && System.nanoTime() < deadlineNanos
+      var load = new ScratchLoad(cluster.createClientProperties(), deadlineNanos, resources);
+      var faults = new ScratchFaults(cluster);
+      long endNanos = Math.min(deadlineNanos, System.nanoTime() + LOAD_TIMEOUT.toNanos());
+      while ((load.getCommitCount() < COMMIT_COUNT || !faults.isComplete())
+          && System.nanoTime() < endNanos
           && shouldContinue()) {
+        if (!faults.isComplete()) {
+          faults.runStep();
+          load.startSlowTransaction();
+        }
         load.runStep();
       }
       return load.getCommitCount();

@@ -7,6 +7,7 @@ import com.google.common.io.Closer;
 import io.verdict.cli.SecureCluster;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictException;
+import io.verdict.protocol.fault.Fault;
 import io.verdict.server.node.NodeConfig.Role;
 import io.verdict.server.node.SecuritySettings;
 import io.verdict.server.node.Settings;
@@ -17,9 +18,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class ScratchClusterIT {
@@ -37,7 +41,9 @@ class ScratchClusterIT {
               resources,
               failure -> {});
       Map<String, Object> properties = cluster.createClientProperties();
-      ScratchLoad load = new ScratchLoad(properties, cluster.countNodes(Role.BROKER), resources);
+      ScratchLoad load =
+          new ScratchLoad(
+              properties, System.nanoTime() + Duration.ofMinutes(2).toNanos(), resources);
       await()
           .atMost(Duration.ofMinutes(2))
           .pollInSameThread()
@@ -53,6 +59,28 @@ class ScratchClusterIT {
       assertRefused(properties);
       properties.keySet().retainAll(Set.of("bootstrap.servers"));
       assertRefused(properties);
+    }
+  }
+
+  /** The end of a stall is a timer, which the stopped event loop no longer runs. */
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void endsItsSetupAtTheDeadlineAndStopsDuringAnFsyncStall(@TempDir Path directory)
+      throws Exception {
+    SecuritySettings security = new SecuritySettings(new Settings(Map.of(), Map.of()), directory);
+    try (Closer resources = Closer.create()) {
+      ScratchCluster cluster =
+          new ScratchCluster(Set.of(Role.BROKER), security, directory, resources, failure -> {});
+      Map<String, Object> properties = cluster.createClientProperties();
+      new ScratchLoad(properties, System.nanoTime() + Duration.ofMinutes(1).toNanos(), resources);
+
+      cluster.injectFault(0, new Fault.FsyncStall(0, 0), Duration.ofHours(1));
+
+      long deadlineNanos = System.nanoTime() + Duration.ofMillis(500).toNanos();
+      cluster.stopNode(1);
+      cluster.stopNode(2);
+      assertThatThrownBy(() -> new ScratchLoad(properties, deadlineNanos, resources))
+          .isInstanceOf(TimeoutException.class);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.verdict.server.fault;
 
+import com.google.common.base.Preconditions;
 import io.verdict.protocol.fault.Fault;
 import io.verdict.protocol.message.FaultMessage;
 import io.verdict.protocol.message.FaultMessage.ClearFaults;
@@ -99,6 +100,19 @@ public final class FaultInjector {
             (connection, request) -> handleRequest(context, connection, request));
   }
 
+  /**
+   * Starts a fault that this process requests itself, which needs no {@link #startLoop}. It must be
+   * called on {@code loop}.
+   */
+  public void injectFault(EventLoop loop, InjectFault request) {
+    String error = performRequest(loop, request);
+    Preconditions.checkArgument(error == null, error);
+  }
+
+  public synchronized void clearFaults() {
+    List.copyOf(requestsById.values()).forEach(this::endFault);
+  }
+
   private void handleRequest(LoopContext context, Connection connection, FaultMessage request) {
     String error = performRequest(context.loop(), request);
     CompletableFuture<Long> electionCount = CompletableFuture.completedFuture(0L);
@@ -128,7 +142,7 @@ public final class FaultInjector {
       if (request instanceof InjectFault injection) {
         startFault(loop, injection);
       } else if (request instanceof ClearFaults) {
-        List.copyOf(requestsById.values()).forEach(this::endFault);
+        clearFaults();
       }
       return null;
     } catch (IOException | IllegalArgumentException failure) {
