@@ -34,7 +34,6 @@ public final class ServiceReporter {
 
   private ServiceReport sentReport = new ServiceReport(List.of(), 0, 0, 0, 0, 0);
   private long nextReportNanos;
-  private long noBacklogNanos;
 
   /** Starts reporting; every loop of a broker needs one reporter. */
   public ServiceReporter(LoopContext context, PeerMonitor peers, LogStore logStore) {
@@ -43,7 +42,6 @@ public final class ServiceReporter {
     this.logStore = logStore;
     timing = new ReplicationTiming(context.cluster().getTiming());
     lossMeter = context.loopIndex() == 0 ? new LossMeter(context.loop(), timing) : null;
-    noBacklogNanos = context.loop().getActiveNanos();
     peers.addListener(this::sendReportIfDue);
   }
 
@@ -93,12 +91,7 @@ public final class ServiceReporter {
   }
 
   private long measureDiskStall() {
-    long nowNanos = context.loop().getActiveNanos();
-    if (!logStore.isBacklogged()) {
-      noBacklogNanos = nowNanos;
-    }
-    // A backlog refuses writes, and may wait for work that is not the log's, such as a key store's.
-    long stallNanos = Math.max(logStore.getServiceStallNanos(), nowNanos - noBacklogNanos);
+    long stallNanos = logStore.getServiceStallNanos();
     return stallNanos > timing.getDiskTimeoutNanos() / 3 ? stallNanos : 0;
   }
 

@@ -55,10 +55,13 @@ public interface LogStore {
   /** Returns the node's durable WAL position. A restart never recovers a lower one. */
   long getSyncedWalPosition();
 
-  /** Returns how long the oldest incomplete sync has been waiting, or 0. */
+  /** Returns how long syncs have been waiting without the completion of any, or 0. */
   long getStallNanos();
 
-  /** Returns how long any disk work of the node that requests may wait for has made no progress. */
+  /**
+   * Returns how long any disk work of the node that requests may wait for has made no progress, or
+   * a backlog far less than usual. It samples the backlog, so it must be called periodically.
+   */
   default long getServiceStallNanos() {
     return getStallNanos();
   }
@@ -68,6 +71,11 @@ public interface LogStore {
    * single stall nor the latency of an unloaded disk raises it.
    */
   default long getQueueDelayNanos() {
+    return 0;
+  }
+
+  /** As {@link #getQueueDelayNanos}, but the mean of the latest waits, which a burst raises too. */
+  default long getMeanQueueDelayNanos() {
     return 0;
   }
 

@@ -1,23 +1,24 @@
 package io.verdict.server.runtime;
 
+import static io.verdict.server.runtime.AdaptiveRate.UPDATE_INTERVAL_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.net.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Paces the work that must not delay an event loop's commits. Its byte rate halves while the loop
- * is busy and grows while it is not. A loop without commits has no limit. See
- * journal/decisions/commit-priority.md.
+ * is busy and grows while it is not. Bulk writes also obey a second rate, which follows the disk. A
+ * loop without commits has no limit. See journal/decisions/commit-priority.md.
  */
 public final class BackgroundQueue {
-  private static final long UPDATE_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
   private static final double MAX_UTILIZATION = 0.6;
   private static final long MAX_QUEUE_DELAY_NANOS = MILLISECONDS.toNanos(2);
-  private static final double RATE_STEP = 1.1;
+  private static final long MAX_DISK_DELAY_NANOS = MILLISECONDS.toNanos(5);
   private static final double MIN_BYTES_PER_SECOND = 8 << 20;
   private static final double MAX_BYTES_PER_SECOND = 2e9;
 
@@ -27,8 +28,11 @@ public final class BackgroundQueue {
   /** A few transactions per second do not justify a slower bulk load. */
   private static final int MIN_WRITES_PER_SECOND = 100;
 
-  /** Tasks may start this much ahead of the rate, since a timer is not more precise. */
-  private static final long BURST_NANOS = MILLISECONDS.toNanos(1);
+  /** A default Java producer thus sends its full buffer in half of its timeout. */
+  private static final double MIN_BYTES_PER_SECOND_AND_PRODUCER = 512 << 10;
+
+  /** Half of a write's bytes reach the disk only with the next checkpoint. */
+  private static final double BULK_RATE_STEP = 1.02;
 
   /** The kinds take turns. */
   public enum Kind {
@@ -57,16 +61,15 @@ public final class BackgroundQueue {
   private boolean isRunning;
   private EventLoop.@Nullable Timer timer;
 
+  private final AdaptiveRate loopRate;
+  private final AdaptiveRate bulkRate;
+  private LongSupplier diskDelaySource = () -> 0;
   private boolean isLimited;
-  private double bytesPerSecond = MIN_BYTES_PER_SECOND;
-
-  /** The time at which the rate has covered the started tasks. */
-  private long paidNanos;
+  private int bulkProducerCount;
 
   private long updateNanos;
   private long writeCount;
   private long writeBytes;
-  private boolean hasWaited;
 
   public BackgroundQueue(EventLoop loop, LoopLoad load) {
     this.loop = loop;
@@ -75,7 +78,20 @@ public final class BackgroundQueue {
       queues.add(new PriorityQueue<>());
     }
     updateNanos = loop.getMonotonicNanos();
-    paidNanos = updateNanos;
+    loopRate = new AdaptiveRate(MAX_BYTES_PER_SECOND, AdaptiveRate.RATE_STEP, updateNanos);
+    loopRate.setRate(MIN_BYTES_PER_SECOND);
+    bulkRate = new AdaptiveRate(MAX_BYTES_PER_SECOND, BULK_RATE_STEP, updateNanos);
+    bulkRate.setRate(MIN_BYTES_PER_SECOND);
+  }
+
+  /** Sets the source of the nanoseconds for which writes have recently waited for the disk. */
+  public void setDiskDelaySource(LongSupplier source) {
+    diskDelaySource = source;
+  }
+
+  /** Sets the number of producers with a queued bulk write. */
+  public void setBulkProducerCount(int producerCount) {
+    bulkProducerCount = producerCount;
   }
 
   /** Counts a transaction's write, which has priority. */
@@ -101,6 +117,11 @@ public final class BackgroundQueue {
   public void submitTask(Kind kind, long rank, int sizeBytes, Runnable action) {
     queues.get(kind.ordinal()).add(new Task(rank, nextTaskNumber++, sizeBytes, action));
     taskCount++;
+    // Another kind need not wait for the disk's rate.
+    if (timer != null && kind != Kind.BULK_WRITE && queues.get(kind.ordinal()).size() == 1) {
+      timer.cancel();
+      timer = null;
+    }
     if (timer == null) {
       runTasks();
     }
@@ -116,7 +137,7 @@ public final class BackgroundQueue {
   /** Corrects the size of a task that has run; {@code byteCount} may be negative. */
   public void chargeBytes(long byteCount) {
     if (isLimited) {
-      paidNanos += (long) (byteCount * 1e9 / bytesPerSecond);
+      loopRate.chargeBytes(byteCount);
     }
     if (byteCount < 0 && timer != null) {
       // Otherwise many small reads would each wait as long as the largest.
@@ -133,11 +154,8 @@ public final class BackgroundQueue {
     try {
       long nowNanos = loop.getMonotonicNanos();
       updateRate(nowNanos);
-      paidNanos = isLimited ? Math.max(paidNanos, nowNanos) : nowNanos;
-      while (taskCount > 0 && paidNanos - nowNanos <= BURST_NANOS) {
-        Task task = removeNextTask();
-        chargeBytes(task.sizeBytes());
-        task.action().run();
+      while (taskCount > 0 && getDelayNanos(nowNanos) == 0) {
+        startNextTask(nowNanos);
       }
     } finally {
       isRunning = false;
@@ -147,11 +165,10 @@ public final class BackgroundQueue {
 
   private void scheduleTasks() {
     if (taskCount > 0) {
-      hasWaited = true;
-      long delayNanos = Math.min(paidNanos - loop.getMonotonicNanos(), UPDATE_INTERVAL_NANOS);
+      long delayNanos = Math.min(getDelayNanos(loop.getMonotonicNanos()), UPDATE_INTERVAL_NANOS);
       timer =
           loop.schedule(
-              Math.max(0, delayNanos),
+              delayNanos,
               () -> {
                 timer = null;
                 runTasks();
@@ -159,14 +176,37 @@ public final class BackgroundQueue {
     }
   }
 
-  private Task removeNextTask() {
+  /** Returns the time until one of the queued tasks may start. */
+  @SuppressWarnings("EnumOrdinal")
+  private long getDelayNanos(long nowNanos) {
+    if (!isLimited) {
+      return 0;
+    }
+    boolean hasOnlyBulkWrites = taskCount == queues.get(Kind.BULK_WRITE.ordinal()).size();
+    return Math.max(
+        loopRate.requestDelayNanos(nowNanos),
+        hasOnlyBulkWrites ? bulkRate.requestDelayNanos(nowNanos) : 0);
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private void startNextTask(long nowNanos) {
     while (true) {
-      Task task = queues.get(nextQueueIndex).poll();
+      PriorityQueue<Task> queue = queues.get(nextQueueIndex);
+      boolean usesDiskRate = isLimited && nextQueueIndex == Kind.BULK_WRITE.ordinal();
       nextQueueIndex = (nextQueueIndex + 1) % queues.size();
-      if (task != null) {
-        taskCount--;
-        return task;
+      if (queue.isEmpty() || (usesDiskRate && bulkRate.requestDelayNanos(nowNanos) > 0)) {
+        continue;
       }
+      Task task = queue.remove();
+      taskCount--;
+      if (isLimited) {
+        loopRate.startWork(task.sizeBytes(), nowNanos);
+      }
+      if (usesDiskRate) {
+        bulkRate.startWork(task.sizeBytes(), nowNanos);
+      }
+      task.action().run();
+      return;
     }
   }
 
@@ -180,13 +220,16 @@ public final class BackgroundQueue {
     boolean isBusy =
         load.getUtilization() > MAX_UTILIZATION
             || load.getQueueDelayNanos() > MAX_QUEUE_DELAY_NANOS;
-    // An unused rate decays, so that new work starts slowly.
-    double factor = isBusy ? 0.5 : hasWaited ? RATE_STEP : 1 / RATE_STEP;
     double minRate = Math.max(MIN_BYTES_PER_SECOND, MIN_RATE_PER_WRITE_RATE * writeBytes / seconds);
-    bytesPerSecond = Math.min(Math.max(bytesPerSecond * factor, minRate), MAX_BYTES_PER_SECOND);
+    loopRate.updateRate(isBusy, minRate, minRate);
+    bulkRate.updateRate(
+        diskDelaySource.getAsLong() > MAX_DISK_DELAY_NANOS,
+        Math.min(
+            Math.max(1, bulkProducerCount) * MIN_BYTES_PER_SECOND_AND_PRODUCER,
+            MIN_BYTES_PER_SECOND),
+        MIN_BYTES_PER_SECOND);
     updateNanos = nowNanos;
     writeCount = 0;
     writeBytes = 0;
-    hasWaited = false;
   }
 }

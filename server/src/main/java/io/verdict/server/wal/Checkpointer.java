@@ -5,6 +5,7 @@ import io.verdict.runtime.Disk;
 import io.verdict.runtime.Worker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -15,6 +16,9 @@ import java.util.stream.IntStream;
  * unnecessary are freed. None of this runs on the WAL's worker.
  */
 final class Checkpointer {
+  /** The part of the time between two checkpoints over which the segments' syncs are spread. */
+  private static final double SYNC_FRACTION = 0.65;
+
   private final Disk disk;
   private final Worker worker;
   private final List<Worker> syncWorkers;
@@ -29,7 +33,9 @@ final class Checkpointer {
 
   private volatile boolean stateChanged;
   private volatile boolean segmentDeleted;
+  private volatile boolean isDiskFull;
   private volatile long durableStartPosition;
+  private volatile long maxSyncNanos;
 
   /** The synced WAL position that starts the next checkpoint; unreachable while one runs. */
   private volatile long triggerPosition = Long.MAX_VALUE;
@@ -90,14 +96,18 @@ final class Checkpointer {
     segmentDeleted = true;
   }
 
+  void setDiskFull(boolean isFull) {
+    isDiskFull = isFull;
+  }
+
   void onWalGrown() {
     if (isTriggerReached()) {
-      loop.execute(() -> startIfDue(/* diskFull= */ false));
+      loop.execute(this::startIfDue);
     }
   }
 
   /** Starts a checkpoint if one is due. It must be called on the loop. */
-  void startIfDue(boolean diskFull) {
+  void startIfDue() {
     if (running || !enabled) {
       return;
     }
@@ -105,7 +115,9 @@ final class Checkpointer {
     boolean intervalElapsed = elapsedNanos >= config.checkpointInterval().toNanos();
     if (isTriggerReached()
         || (intervalElapsed && (stateChanged || segmentDeleted))
-        || (diskFull && segmentDeleted)) {
+        || (isDiskFull && segmentDeleted)) {
+      maxSyncNanos =
+          (long) (SYNC_FRACTION * Math.min(elapsedNanos, config.checkpointInterval().toNanos()));
       startCheckpoint();
     }
   }
@@ -149,10 +161,18 @@ final class Checkpointer {
   }
 
   private void submitCheckpoint(
-      Checkpoint checkpoint, Set<String> unsyncedPaths, List<String> deletedPaths) {
-    deletedPaths.forEach(unsyncedPaths::remove);
-    Runnable onSynced = () -> replaceCheckpoint(checkpoint, !unsyncedPaths.isEmpty(), deletedPaths);
-    new SegmentSyncer(disk, syncWorkers, unsyncedPaths, this::isOverdue, onSynced).startSyncs();
+      Checkpoint checkpoint, Map<String, Long> unsyncedBytesByPath, List<String> deletedPaths) {
+    deletedPaths.forEach(unsyncedBytesByPath::remove);
+    SyncSchedule schedule =
+        new SyncSchedule(
+            loop,
+            unsyncedBytesByPath,
+            maxSyncNanos,
+            () -> isDiskFull || getUncheckpointedBytes() > 2 * config.checkpointBytes(),
+            segmentStore::addSyncedBytes);
+    Set<String> paths = unsyncedBytesByPath.keySet();
+    Runnable onSynced = () -> replaceCheckpoint(checkpoint, !paths.isEmpty(), deletedPaths);
+    new SegmentSyncer(disk, syncWorkers, paths, this::isOverdue, schedule, onSynced).startSyncs();
   }
 
   /** Returns whether half of the WAL's limit is used. */

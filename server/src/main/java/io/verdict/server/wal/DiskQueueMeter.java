@@ -18,6 +18,8 @@ final class DiskQueueMeter {
   /** A node that writes less than 1 MB/s cannot shorten the queue by writing less. */
   private static final long MAX_DELAY_NANOS_PER_BYTE = 1_000;
 
+  private static final long SMOOTHING_NANOS = MILLISECONDS.toNanos(25);
+
   private final WindowedMinimum standingDelay = new WindowedMinimum(STANDING_WINDOW_NANOS);
 
   /** Two frames start at least one fsync apart, so this is the latency without a queue. */
@@ -25,23 +27,35 @@ final class DiskQueueMeter {
 
   private volatile long frameStartNanos;
   private volatile long standingDelayNanos;
+  private volatile long meanDelayNanos;
 
   DiskQueueMeter(long nowNanos) {
     frameStartNanos = nowNanos;
   }
 
   /** Records a frame that starts with {@code unsyncedBytes} in it or queued behind it. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the worker writes.
   void recordFrame(long nowNanos, long waitNanos, long unsyncedBytes) {
-    long latencyNanos = frameInterval.addSample(nowNanos - frameStartNanos, nowNanos);
-    long delayNanos =
-        Math.min(Math.max(0, waitNanos - latencyNanos), unsyncedBytes * MAX_DELAY_NANOS_PER_BYTE);
-    standingDelayNanos = standingDelay.addSample(delayNanos, nowNanos);
+    long intervalNanos = nowNanos - frameStartNanos;
+    long delayNanos = Math.max(0, waitNanos - frameInterval.addSample(intervalNanos, nowNanos));
+    standingDelayNanos =
+        standingDelay.addSample(
+            Math.min(delayNanos, unsyncedBytes * MAX_DELAY_NANOS_PER_BYTE), nowNanos);
+    double weight = (double) intervalNanos / (double) (intervalNanos + SMOOTHING_NANOS);
+    meanDelayNanos = (long) (weight * (double) delayNanos + (1 - weight) * (double) meanDelayNanos);
     frameStartNanos = nowNanos;
   }
 
-  /** The result expires once frames start far less often than that delay implies. */
   long getStandingDelayNanos(long nowNanos) {
-    long delayNanos = standingDelayNanos;
+    return expireDelay(standingDelayNanos, nowNanos);
+  }
+
+  long getMeanDelayNanos(long nowNanos) {
+    return expireDelay(meanDelayNanos, nowNanos);
+  }
+
+  /** Returns 0 once frames start far less often than {@code delayNanos} implies. */
+  private long expireDelay(long delayNanos, long nowNanos) {
     return nowNanos - frameStartNanos > STANDING_WINDOW_NANOS + 4 * delayNanos ? 0 : delayNanos;
   }
 

@@ -31,6 +31,7 @@ final class LoopLogStore implements LogStore {
   private final Checkpointer checkpointer;
   private final StorageConfig config;
   private final CacheBudget budget;
+  private final BacklogMeter backlogMeter;
   private final SortedMap<Integer, StoredLog> logs = new TreeMap<>();
   private final Queue<PendingSync> pendingSyncs = new ArrayDeque<>();
   private final Runnable iterationEndTask = this::endIteration;
@@ -41,6 +42,7 @@ final class LoopLogStore implements LogStore {
   private List<WalRecord> batch = new ArrayList<>();
   private long batchBytes;
   private long nextSyncNumber = 1;
+  private long lastCompletionNanos = Long.MIN_VALUE;
   private boolean syncRequested;
   private EventLoop.@Nullable Timer lazySyncTimer;
   private List<String> deletedSegmentPaths = new ArrayList<>();
@@ -62,6 +64,7 @@ final class LoopLogStore implements LogStore {
     this.checkpointer = checkpointer;
     this.config = config;
     this.budget = new CacheBudget(cacheBytes, loop);
+    this.backlogMeter = new BacklogMeter(loop.getActiveNanos());
     this.walListener = position -> loop.executeUrgently(() -> onSynced(position));
   }
 
@@ -148,17 +151,30 @@ final class LoopLogStore implements LogStore {
   @Override
   public long getStallNanos() {
     PendingSync oldest = pendingSyncs.peek();
-    return oldest == null ? 0 : loop.getActiveNanos() - oldest.startNanos();
+    return oldest == null
+        ? 0
+        : loop.getActiveNanos() - Math.max(oldest.startNanos(), lastCompletionNanos);
   }
 
   @Override
   public long getServiceStallNanos() {
-    return Math.max(getStallNanos(), storage.getServiceStallNanos(isBacklogged()));
+    boolean isBacklogged = isBacklogged();
+    // A backlog refuses writes, and may wait for work that is not the log's, such as a key store's.
+    long backlogNanos =
+        backlogMeter.measureStallNanos(
+            loop.getActiveNanos(), storage.getSyncedBytes(), isBacklogged);
+    return Math.max(
+        Math.max(getStallNanos(), backlogNanos), storage.getServiceStallNanos(isBacklogged));
   }
 
   @Override
   public long getQueueDelayNanos() {
     return walWriter.getQueueDelayNanos();
+  }
+
+  @Override
+  public long getMeanQueueDelayNanos() {
+    return walWriter.getMeanQueueDelayNanos();
   }
 
   @Override
@@ -253,6 +269,7 @@ final class LoopLogStore implements LogStore {
     }
     checkpointer.onWalGrown();
     if (syncNumber > 0) {
+      lastCompletionNanos = loop.getActiveNanos();
       syncListener.accept(syncNumber);
     }
   }

@@ -257,6 +257,11 @@ public final class NodeStorage implements AutoCloseable {
     return spaceBudget;
   }
 
+  /** Returns the bytes of the WAL and the segments that this run has made durable. */
+  long getSyncedBytes() {
+    return getSyncedWalPosition() - recoveredWalPosition + segmentStore.getSyncedBytes();
+  }
+
   void advanceSyncedWalPosition(long position) {
     syncedWalPosition.accumulateAndGet(position, Math::max);
   }
@@ -270,7 +275,8 @@ public final class NodeStorage implements AutoCloseable {
     filePool.requestSpareFiles();
     walWriter.syncSealIfIdle();
     stores.forEach(LoopLogStore::evictExpiredEntries);
-    checkpointer.startIfDue(diskFull);
+    checkpointer.setDiskFull(diskFull);
+    checkpointer.startIfDue();
     firstLoop.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
   }
 

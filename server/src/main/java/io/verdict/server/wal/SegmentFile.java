@@ -107,8 +107,11 @@ final class SegmentFile implements AutoCloseable {
         : null;
   }
 
-  /** Writes the segment's last entries and last index points, using {@code buffer} if it fits. */
-  void writeTail(EntrySource entries, List<IndexPoint> points, ByteBuffer buffer)
+  /**
+   * Writes the segment's last entries and last index points, using {@code buffer} if it fits.
+   * Returns the stored size of the entries.
+   */
+  long writeTail(EntrySource entries, List<IndexPoint> points, ByteBuffer buffer)
       throws IOException {
     long startBytes = info.end().entryBytes() - getStoredSize(entries);
     writeEntries(startBytes, entries, buffer);
@@ -121,6 +124,7 @@ final class SegmentFile implements AutoCloseable {
       }
       file.write(slots.flip(), getSlotOffset(firstSlot));
     }
+    return info.end().entryBytes() - startBytes;
   }
 
   /**

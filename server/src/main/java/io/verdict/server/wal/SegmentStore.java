@@ -8,9 +8,9 @@ import io.verdict.server.raft.LogReader.EntryRange;
 import io.verdict.server.raft.Snapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,16 +25,21 @@ import org.slf4j.LoggerFactory;
 final class SegmentStore {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentStore.class);
 
+  /** Bounds the segment data that a WAL fsync can queue behind. */
+  private static final int MAX_UNSYNCED_CHUNK_COUNT = 8;
+
   private final Disk disk;
   private final Worker writeWorker;
   private final Worker readWorker;
   private final int indexIntervalBytes;
   private final AtomicLong nextSegmentId;
+  private final long maxUnsyncedBytes;
+  private final AtomicLong syncedBytes = new AtomicLong();
   private final AtomicLong readCount = new AtomicLong();
   private final AtomicLong corruptReadCount = new AtomicLong();
 
   // Confined to the write worker.
-  private final Set<String> unsyncedPaths = new LinkedHashSet<>();
+  private final Map<String, Long> unsyncedBytesByPath = new LinkedHashMap<>();
   private final ByteBuffer writeBuffer;
 
   SegmentStore(
@@ -43,6 +48,7 @@ final class SegmentStore {
     this.writeWorker = writeWorker;
     this.readWorker = readWorker;
     this.indexIntervalBytes = config.indexIntervalBytes();
+    this.maxUnsyncedBytes = (long) MAX_UNSYNCED_CHUNK_COUNT * config.chunkBytes();
     this.nextSegmentId = new AtomicLong(nextSegmentId);
     this.writeBuffer = ByteBuffer.allocate(config.chunkBytes() + config.chunkBytes() / 2);
   }
@@ -59,7 +65,15 @@ final class SegmentStore {
     return corruptReadCount.get();
   }
 
-  /** Extends a segment to {@code info}, without syncing it. */
+  long getSyncedBytes() {
+    return syncedBytes.get();
+  }
+
+  void addSyncedBytes(long byteCount) {
+    syncedBytes.addAndGet(byteCount);
+  }
+
+  /** Extends a segment to {@code info}. Only the next checkpoint is certain to sync it. */
   void writeChunk(
       SegmentInfo info,
       @Nullable Snapshot head,
@@ -72,19 +86,29 @@ final class SegmentStore {
             if (head != null) {
               file.writeHead(head);
             }
-            file.writeTail(entries, points, writeBuffer);
+            long unsyncedBytes =
+                unsyncedBytesByPath.getOrDefault(info.getPath(), 0L)
+                    + file.writeTail(entries, points, writeBuffer);
+            if (unsyncedBytes >= maxUnsyncedBytes) {
+              file.sync();
+              addSyncedBytes(unsyncedBytes);
+              unsyncedBytes = 0;
+            }
+            unsyncedBytesByPath.put(info.getPath(), unsyncedBytes);
           }
-          unsyncedPaths.add(info.getPath());
           onWritten.run();
         });
   }
 
-  /** Once all queued chunks are written, reports the files written since the previous call. */
-  void takeUnsyncedPaths(Consumer<Set<String>> callback) {
+  /**
+   * Once all queued chunks are written, reports the files written since the previous call, each
+   * with its unsynced bytes of entries.
+   */
+  void takeUnsyncedPaths(Consumer<Map<String, Long>> callback) {
     writeWorker.submit(
         () -> {
-          callback.accept(new LinkedHashSet<>(unsyncedPaths));
-          unsyncedPaths.clear();
+          callback.accept(new LinkedHashMap<>(unsyncedBytesByPath));
+          unsyncedBytesByPath.clear();
         });
   }
 

@@ -15,10 +15,19 @@ import java.util.function.BooleanSupplier;
 final class SegmentSyncer {
   static final int WORKER_COUNT = 8;
 
+  /** Delays syncs. Any thread may call it. */
+  interface Pacer {
+    /** Returns the time until the next sync is due, or 0. */
+    long getDelayNanos();
+
+    void recordSync(String path);
+  }
+
   private final Disk disk;
   private final ArrayDeque<Worker> idleWorkers;
   private final Queue<String> remainingPaths;
   private final BooleanSupplier isUrgent;
+  private final Pacer pacer;
   private final Runnable onSynced;
   private int runningCount;
 
@@ -28,26 +37,33 @@ final class SegmentSyncer {
       List<Worker> workers,
       Collection<String> paths,
       BooleanSupplier isUrgent,
+      Pacer pacer,
       Runnable onSynced) {
     this.disk = disk;
     this.idleWorkers = new ArrayDeque<>(workers);
     this.remainingPaths = new ArrayDeque<>(paths);
     this.isUrgent = isUrgent;
+    this.pacer = pacer;
     this.onSynced = onSynced;
   }
 
   synchronized void startSyncs() {
+    long delayNanos = pacer.getDelayNanos();
     while (!remainingPaths.isEmpty()
         && !idleWorkers.isEmpty()
-        && (runningCount == 0 || isUrgent.getAsBoolean())) {
+        && (runningCount == 0 || (delayNanos == 0 && isUrgent.getAsBoolean()))) {
       String path = remainingPaths.remove();
       Worker worker = idleWorkers.pop();
       runningCount++;
+      if (delayNanos > 0) {
+        worker.submit(() -> worker.pauseFor(delayNanos));
+      }
       worker.submit(
           () -> {
             try (Disk.File file = disk.openFile(path)) {
               file.sync();
             }
+            pacer.recordSync(path);
             completeSync(worker);
           });
     }

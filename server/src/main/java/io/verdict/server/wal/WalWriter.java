@@ -116,6 +116,10 @@ final class WalWriter {
     return queueMeter.getStandingDelayNanos(clock.getMonotonicNanos());
   }
 
+  long getMeanQueueDelayNanos() {
+    return queueMeter.getMeanDelayNanos(clock.getMonotonicNanos());
+  }
+
   long getSyncCount() {
     return syncLatency.getCount();
   }

@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The order and the rate of background tasks, in simulated time. */
 class BackgroundQueueTest {
@@ -37,7 +39,7 @@ class BackgroundQueueTest {
   @Test
   void rateStartsLowAndGrowsOnALoopWithSpareCapacity() {
     startCommits(/* bytesPerMillisecond= */ 1);
-    submitReplays(5_000);
+    submitTasks(Kind.REPLAY, 5_000);
 
     simulator.runFor(Duration.ofMillis(100));
     assertThat(startedTasks).hasSizeBetween(6, 9);
@@ -48,7 +50,7 @@ class BackgroundQueueTest {
   @Test
   void leastRateIsThreeTimesThatOfTheCommits() {
     startCommits(/* bytesPerMillisecond= */ TASK_BYTES);
-    submitReplays(5_000);
+    submitTasks(Kind.REPLAY, 5_000);
 
     simulator.runFor(Duration.ofMillis(100));
 
@@ -75,6 +77,33 @@ class BackgroundQueueTest {
     assertThat(startedTasks).hasSizeBetween(90, 130);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 4", "3, 12", "100, 64"})
+  void bulkWritesYieldToABusyDiskDownToARatePerProducer(int producerCount, int tasksPerSecond) {
+    queue.setDiskDelaySource(() -> Duration.ofMillis(20).toNanos());
+    queue.setBulkProducerCount(producerCount);
+    startCommits(/* bytesPerMillisecond= */ TASK_BYTES);
+    submitTasks(Kind.BULK_WRITE, 5_000);
+
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(startedTasks).hasSizeBetween(tasksPerSecond - 1, tasksPerSecond + 2);
+  }
+
+  @Test
+  void bulkWritesThatWaitForTheDiskDelayNoOtherKind() {
+    queue.setDiskDelaySource(() -> Duration.ofMillis(20).toNanos());
+    startCommits(/* bytesPerMillisecond= */ TASK_BYTES);
+    submitTasks(Kind.BULK_WRITE, 10);
+    simulator.runFor(Duration.ofMillis(5));
+    startedTasks.clear();
+
+    submitTasks(Kind.REPLAY, 10);
+    simulator.runFor(Duration.ofMillis(10));
+
+    assertThat(startedTasks).hasSize(10).containsOnly(Kind.REPLAY.name());
+  }
+
   private void startCommits(int bytesPerMillisecond) {
     loop.execute(
         () ->
@@ -84,11 +113,11 @@ class BackgroundQueueTest {
     simulator.runFor(Duration.ofMillis(200));
   }
 
-  private void submitReplays(int taskCount) {
+  private void submitTasks(Kind kind, int taskCount) {
     loop.execute(
         () -> {
           for (int count = 0; count < taskCount; count++) {
-            submitTask(Kind.REPLAY, 0, "replay");
+            submitTask(kind, 0, kind.name());
           }
         });
   }

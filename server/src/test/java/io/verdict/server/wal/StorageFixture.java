@@ -108,6 +108,11 @@ final class StorageFixture implements GroupLog.Owner {
     }
   }
 
+  /** Sets the index of the snapshots, for a test that applies entries itself. */
+  void setAppliedIndex(long index) {
+    appliedIndex = index;
+  }
+
   boolean trySync() {
     long syncNumber = store.requestSync();
     return simulator.tryRunUntil(() -> syncedNumber >= syncNumber, Duration.ofSeconds(2));

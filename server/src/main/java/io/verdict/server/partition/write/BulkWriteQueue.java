@@ -1,14 +1,16 @@
 package io.verdict.server.partition.write;
 
+import io.verdict.server.partition.batch.RecordBatches;
 import io.verdict.server.runtime.BackgroundQueue;
 import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.Long2LongCounterMap;
 
 /** Makes large writes outside transactions yield to commits, in each partition's order. */
 final class BulkWriteQueue {
   /** A producer with smaller batches is not sending a backlog. */
   private static final int MIN_BULK_BYTES = 4 << 10;
 
-  /** Two seconds at the least rate. More would fill the memory for all Kafka requests. */
+  /** More would fill the memory for all Kafka requests. */
   private static final int MAX_QUEUED_BYTES = 16 << 20;
 
   /** From here on, further requests wait in their connections. */
@@ -16,6 +18,7 @@ final class BulkWriteQueue {
 
   private final BackgroundQueue background;
   private final Int2IntHashMap queuedCountByGroup = new Int2IntHashMap(0);
+  private final Long2LongCounterMap queuedCountByProducer = new Long2LongCounterMap(0);
   private long queuedBytes;
   private volatile boolean hasBacklog;
 
@@ -33,7 +36,13 @@ final class BulkWriteQueue {
     hasBacklog = queuedBytes > BACKLOG_BYTES;
   }
 
-  void submitWrite(int groupId, int batchBytes, Runnable write) {
+  private void addProducerWrites(long producerKey, int writeCount) {
+    queuedCountByProducer.addAndGet(producerKey, writeCount);
+    background.setBulkProducerCount(queuedCountByProducer.size());
+  }
+
+  void submitWrite(int groupId, byte[] batch, Runnable write) {
+    int batchBytes = batch.length;
     int queuedCount = queuedCountByGroup.get(groupId);
     if (queuedCount == 0 && (batchBytes < MIN_BULK_BYTES || !background.isLimited())) {
       write.run();
@@ -42,6 +51,10 @@ final class BulkWriteQueue {
     int sizeBytes = batchBytes + RequestBudget.OVERHEAD_BYTES;
     queuedCountByGroup.put(groupId, queuedCount + 1);
     addBytes(sizeBytes);
+    // Without a producer id, each partition counts as a producer.
+    long producerId = batchBytes < MIN_BULK_BYTES ? -1 : RecordBatches.getProducerId(batch);
+    long producerKey = producerId >= 0 ? producerId : -groupId;
+    addProducerWrites(producerKey, 1);
     background.submitTask(
         BackgroundQueue.Kind.BULK_WRITE,
         /* rank= */ 0,
@@ -52,6 +65,7 @@ final class BulkWriteQueue {
             queuedCountByGroup.put(groupId, remainingCount);
           }
           addBytes(-sizeBytes);
+          addProducerWrites(producerKey, -1);
           write.run();
         });
     while (queuedBytes > MAX_QUEUED_BYTES) {

@@ -103,7 +103,7 @@ public final class WriteHandler {
   public void appendKafkaBatch(
       int groupId, byte[] batch, SequenceRules rules, WriteCallback onComplete) {
     bulkWrites.submitWrite(
-        groupId, batch.length, () -> admitKafkaBatch(groupId, batch, rules, onComplete));
+        groupId, batch, () -> admitKafkaBatch(groupId, batch, rules, onComplete));
   }
 
   /** Returns whether Kafka connections should hold back their writes. Any thread may call it. */

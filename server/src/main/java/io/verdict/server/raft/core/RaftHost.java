@@ -105,8 +105,13 @@ public final class RaftHost implements ReplicaHost, HealthContext {
     this.positionRecorder = positionRecorder;
     this.config = config;
     timing = new ReplicationTiming(context.cluster().getTiming());
+    context.background().setDiskDelaySource(store::getMeanQueueDelayNanos);
     throttle =
-        new CatchUpThrottle(context.loop(), context.background(), config.catchUpBytesPerSecond());
+        new CatchUpThrottle(
+            context.loop(),
+            context.background(),
+            store::getMeanQueueDelayNanos,
+            config.catchUpBytesPerSecond());
     peerMonitor = new PeerMonitor(this);
     sharedConnections = new SharedConnections(getNodeId());
     batchReceiver = new BatchReceiver(this);
@@ -426,6 +431,7 @@ public final class RaftHost implements ReplicaHost, HealthContext {
       link.poll(nowNanos);
     }
     batchReceiver.applyDueEntries(nowNanos);
+    throttle.updateRate(nowNanos);
     pollReplicas();
   }
 
@@ -535,6 +541,9 @@ public final class RaftHost implements ReplicaHost, HealthContext {
 
   void addUncommittedBytes(long deltaBytes) {
     uncommittedBytes += deltaBytes;
+    if (deltaBytes > 0) {
+      throttle.recordAppend(deltaBytes);
+    }
   }
 
   long getUncommittedBytes() {

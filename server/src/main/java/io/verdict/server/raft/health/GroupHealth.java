@@ -222,7 +222,7 @@ public final class GroupHealth {
     LogContext log = replica.getReplicaLog();
     StateMachine.ExternalState externalState = log.getStateMachine().getExternalState();
     LogStore store = host.getStore();
-    if (!log.isBacklogged()) {
+    if (externalState == null || !externalState.isBacklogged()) {
       noBacklogNanos = host.getNowNanos();
     }
     Stall longest =
@@ -235,7 +235,7 @@ public final class GroupHealth {
                 new Stall(
                     Cause.DISK,
                     "a disk operation",
-                    Math.max(store.getStallNanos(), store.getServiceStallNanos())),
+                    store.getServiceStallNanos()),
                 new Stall(Cause.DISK, "a backlog of writes", host.getNowNanos() - noBacklogNanos),
                 new Stall(Cause.UNRESPONSIVE, "an event loop", host.getOtherLoopStallNanos())),
             Comparator.comparingLong(Stall::nanos));

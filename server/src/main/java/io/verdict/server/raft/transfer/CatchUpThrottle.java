@@ -1,21 +1,25 @@
 package io.verdict.server.raft.transfer;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.raft.context.HostContext;
 import io.verdict.server.raft.context.ReplicaContext;
+import io.verdict.server.runtime.AdaptiveRate;
 import io.verdict.server.runtime.BackgroundQueue;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the disk reads that serve other replicas at a limited rate. Urgent reads start first, and
- * otherwise the oldest does. Each caller bounds its own number of queued reads.
+ * Runs the disk reads that serve other replicas at a limited rate, which falls while this loop's
+ * commits wait for the disk. Urgent reads start first and ignore that rate, and otherwise the
+ * oldest starts. Each caller bounds its own number of queued reads. See
+ * journal/decisions/disk-queue.md.
  */
 public final class CatchUpThrottle {
   /** A read takes several iterations, so one at a time would starve catch-up on a busy loop. */
@@ -23,15 +27,29 @@ public final class CatchUpThrottle {
 
   private static final int ESTIMATED_READ_BYTES = 256 << 10;
 
+  private static final long MAX_DISK_DELAY_NANOS = MILLISECONDS.toNanos(10);
+  private static final double RATE_STEP = 1.05;
+  private static final double START_BYTES_PER_SECOND = 8 << 20;
+  private static final double MIN_BYTES_PER_SECOND = 2 << 20;
+
+  /** At the least rate, a replica still gains on the logs' ends. */
+  private static final double MIN_RATE_PER_APPEND_RATE = 1.5;
+
+  /** A few entries per second do not justify a slower catch-up. */
+  private static final int MIN_APPENDS_PER_SECOND = 100;
+
   private final EventLoop loop;
   private final BackgroundQueue background;
-  private final long bytesPerSecond;
+  private final LongSupplier diskDelaySource;
+  private final AdaptiveRate rate;
   private final ArrayDeque<QueuedRead> queue = new ArrayDeque<>();
-
-  /** Includes the completed reads whose successors are waiting for the rate limit. */
   private int runningCount;
+  private int lastReadBytes;
+  private EventLoop.@Nullable Timer timer;
 
-  private long nextStartNanos = Long.MIN_VALUE;
+  private long updateNanos;
+  private long appendCount;
+  private long appendBytes;
 
   /** An asynchronous read. */
   @FunctionalInterface
@@ -42,16 +60,51 @@ public final class CatchUpThrottle {
 
   private record QueuedRead(Read read, BooleanSupplier isUrgent) {}
 
-  public CatchUpThrottle(EventLoop loop, BackgroundQueue background, long bytesPerSecond) {
+  /**
+   * @param diskDelaySource the nanoseconds for which writes have recently waited for the disk
+   */
+  public CatchUpThrottle(
+      EventLoop loop,
+      BackgroundQueue background,
+      LongSupplier diskDelaySource,
+      long maxBytesPerSecond) {
     this.background = background;
     this.loop = loop;
-    this.bytesPerSecond = bytesPerSecond;
+    this.diskDelaySource = diskDelaySource;
+    updateNanos = loop.getMonotonicNanos();
+    rate = new AdaptiveRate((double) maxBytesPerSecond, RATE_STEP, updateNanos);
+  }
+
+  /** Counts an entry that a leader of this loop has appended. */
+  public void recordAppend(long sizeBytes) {
+    appendCount++;
+    appendBytes += sizeBytes;
+  }
+
+  /** Must be called periodically. */
+  public void updateRate(long nowNanos) {
+    long elapsedNanos = nowNanos - updateNanos;
+    if (elapsedNanos < AdaptiveRate.UPDATE_INTERVAL_NANOS) {
+      return;
+    }
+    double seconds = elapsedNanos / 1e9;
+    if (appendCount < MIN_APPENDS_PER_SECOND * seconds) {
+      rate.setRate(Double.MAX_VALUE);
+    } else {
+      rate.updateRate(
+          diskDelaySource.getAsLong() > MAX_DISK_DELAY_NANOS,
+          Math.max(MIN_BYTES_PER_SECOND, MIN_RATE_PER_APPEND_RATE * appendBytes / seconds),
+          START_BYTES_PER_SECOND);
+    }
+    updateNanos = nowNanos;
+    appendCount = 0;
+    appendBytes = 0;
   }
 
   /**
    * Queues {@code read} of {@code replica} for {@code nodeId}. It never starts within this call. It
    * is urgent while the group cannot commit without that node. All transactions wait for the few
-   * groups of the controllers, so their urgent reads bypass the rate limit.
+   * groups of the controllers, so their urgent reads do not even wait for the running ones.
    */
   public void submitRead(Read read, ReplicaContext replica, int nodeId) {
     if (GroupIds.isPartition(replica.getGroupId())
@@ -84,9 +137,8 @@ public final class CatchUpThrottle {
     if (!GroupIds.isPartition(replica.getGroupId())) {
       loop.schedule(0, () -> startOnceUrgent(queued));
     }
-    if (runningCount < MAX_RUNNING_COUNT) {
-      runningCount++;
-      scheduleNextRead();
+    if (timer == null || queued.isUrgent().getAsBoolean()) {
+      scheduleReads(0);
     }
   }
 
@@ -98,29 +150,52 @@ public final class CatchUpThrottle {
     }
   }
 
-  private void scheduleNextRead() {
-    long nowNanos = loop.getMonotonicNanos();
-    loop.schedule(Math.max(nextStartNanos, nowNanos) - nowNanos, this::startNextRead);
+  private void scheduleReads(long delayNanos) {
+    if (timer != null) {
+      timer.cancel();
+    }
+    timer = loop.schedule(delayNanos, this::startReads);
   }
 
-  private void startNextRead() {
-    QueuedRead next = removeNextRead();
-    if (next == null) {
-      runningCount--;
-      return;
+  private void startReads() {
+    timer = null;
+    while (runningCount < MAX_RUNNING_COUNT && !queue.isEmpty()) {
+      QueuedRead urgent = removeUrgentRead();
+      if (urgent != null) {
+        startRead(urgent, sizeBytes -> {});
+        continue;
+      }
+      long nowNanos = loop.getMonotonicNanos();
+      long delayNanos = rate.requestDelayNanos(nowNanos);
+      if (delayNanos > 0) {
+        // A queued read may become urgent meanwhile.
+        scheduleReads(Math.min(delayNanos, HostContext.POLL_INTERVAL_NANOS));
+        return;
+      }
+      long estimatedBytes = lastReadBytes;
+      rate.startWork(estimatedBytes, nowNanos);
+      startRead(
+          queue.remove(),
+          sizeBytes -> {
+            lastReadBytes = sizeBytes;
+            rate.chargeBytes(sizeBytes - estimatedBytes);
+          });
     }
-    long startNanos = loop.getMonotonicNanos();
-    next.read()
+  }
+
+  private void startRead(QueuedRead queued, IntConsumer onComplete) {
+    runningCount++;
+    queued
+        .read()
         .start(
             sizeBytes -> {
-              nextStartNanos =
-                  Math.max(nextStartNanos, startNanos)
-                      + SECONDS.toNanos(sizeBytes) / bytesPerSecond;
-              scheduleNextRead();
+              runningCount--;
+              onComplete.accept(sizeBytes);
+              scheduleReads(0);
             });
   }
 
-  private @Nullable QueuedRead removeNextRead() {
+  private @Nullable QueuedRead removeUrgentRead() {
     for (Iterator<QueuedRead> iterator = queue.iterator(); iterator.hasNext(); ) {
       QueuedRead queued = iterator.next();
       if (queued.isUrgent().getAsBoolean()) {
@@ -128,6 +203,6 @@ public final class CatchUpThrottle {
         return queued;
       }
     }
-    return queue.poll();
+    return null;
   }
 }
