@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /** A byte rate that halves while a resource is busy, and otherwise grows while it delays work. */
 public final class AdaptiveRate {
-  /** The time between two calls of {@link #updateRate}. */
+  /** The least time between two calls of {@link #updateRate}. */
   public static final long UPDATE_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
   static final double RATE_STEP = 1.1;
@@ -37,6 +37,8 @@ public final class AdaptiveRate {
   }
 
   /**
+   * Adapts the rate to the resource.
+   *
    * @param minRate the bytes per second on a busy resource
    * @param startRate the bytes per second to which an unused rate returns, so that new work starts
    *     slowly

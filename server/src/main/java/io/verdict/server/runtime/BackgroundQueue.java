@@ -216,14 +216,16 @@ public final class BackgroundQueue {
       return;
     }
     double seconds = elapsedNanos / 1e9;
-    isLimited = writeCount >= MIN_WRITES_PER_SECOND * seconds;
+    boolean isDiskBusy = diskDelaySource.getAsLong() > MAX_DISK_DELAY_NANOS;
+    // A busy disk slows the commits, which must not end the limit.
+    isLimited = writeCount >= MIN_WRITES_PER_SECOND * seconds || (isLimited && isDiskBusy);
     boolean isBusy =
         load.getUtilization() > MAX_UTILIZATION
             || load.getQueueDelayNanos() > MAX_QUEUE_DELAY_NANOS;
     double minRate = Math.max(MIN_BYTES_PER_SECOND, MIN_RATE_PER_WRITE_RATE * writeBytes / seconds);
     loopRate.updateRate(isBusy, minRate, minRate);
     bulkRate.updateRate(
-        diskDelaySource.getAsLong() > MAX_DISK_DELAY_NANOS,
+        isDiskBusy,
         Math.min(
             Math.max(1, bulkProducerCount) * MIN_BYTES_PER_SECOND_AND_PRODUCER,
             MIN_BYTES_PER_SECOND),

@@ -1,6 +1,7 @@
 package io.verdict.server.wal;
 
 import static io.verdict.protocol.InvariantViolation.check;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.net.EventLoop;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One event loop's logs. It hands their changes to the WAL writer at most once per iteration. */
 final class LoopLogStore implements LogStore {
+  /** Neither the latency of a disk nor the pacing of a loop explains a longer wait. */
+  private static final long LONG_SYNC_NANOS = MILLISECONDS.toNanos(50);
+
   private record PendingSync(long syncNumber, long endPosition, long sizeBytes, long startNanos) {}
 
   final SpaceBudget.Account spaceAccount;
@@ -174,7 +178,8 @@ final class LoopLogStore implements LogStore {
 
   @Override
   public long getMeanQueueDelayNanos() {
-    return walWriter.getMeanQueueDelayNanos();
+    // The mean includes a wait only once it has ended.
+    return Math.max(walWriter.getMeanQueueDelayNanos(), getStallNanos() - LONG_SYNC_NANOS);
   }
 
   @Override

@@ -32,7 +32,8 @@ class SegmentSyncerTest {
               /* maxDurationNanos= */ 0,
               () -> false,
               byteCount -> {});
-      new SegmentSyncer(disk, workers, paths, () -> isUrgent, schedule, () -> completionCount++).startSyncs();
+      new SegmentSyncer(disk, workers, paths, () -> isUrgent, schedule, () -> completionCount++)
+          .startSyncs();
       tasks.removeFirst().run();
       assertThat(tasks).hasSize(1);
 

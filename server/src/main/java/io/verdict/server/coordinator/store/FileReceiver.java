@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FileReceiver {
   /** Spreads writeback, which would otherwise delay the fsyncs of the node's WAL. */
-  private static final long SYNC_INTERVAL_BYTES = 8 << 20;
+  private static final long SYNC_INTERVAL_BYTES = 2 << 20;
 
   private static final FileListing EMPTY_LISTING = new FileListing(0, List.of());
 

@@ -232,10 +232,7 @@ public final class GroupHealth {
                     Cause.DISK,
                     "a key store operation",
                     externalState == null ? 0 : externalState.getStallNanos()),
-                new Stall(
-                    Cause.DISK,
-                    "a disk operation",
-                    store.getServiceStallNanos()),
+                new Stall(Cause.DISK, "a disk operation", store.getServiceStallNanos()),
                 new Stall(Cause.DISK, "a backlog of writes", host.getNowNanos() - noBacklogNanos),
                 new Stall(Cause.UNRESPONSIVE, "an event loop", host.getOtherLoopStallNanos())),
             Comparator.comparingLong(Stall::nanos));

@@ -38,6 +38,8 @@ public final class CatchUpThrottle {
   /** A few entries per second do not justify a slower catch-up. */
   private static final int MIN_APPENDS_PER_SECOND = 100;
 
+  private static final long LIMIT_MEMORY_NANOS = MILLISECONDS.toNanos(2_000);
+
   private final EventLoop loop;
   private final BackgroundQueue background;
   private final LongSupplier diskDelaySource;
@@ -47,6 +49,7 @@ public final class CatchUpThrottle {
   private int lastReadBytes;
   private EventLoop.@Nullable Timer timer;
 
+  private long limitEndNanos = Long.MIN_VALUE;
   private long updateNanos;
   private long appendCount;
   private long appendBytes;
@@ -88,11 +91,17 @@ public final class CatchUpThrottle {
       return;
     }
     double seconds = elapsedNanos / 1e9;
-    if (appendCount < MIN_APPENDS_PER_SECOND * seconds) {
+    boolean isDiskBusy = diskDelaySource.getAsLong() > MAX_DISK_DELAY_NANOS;
+    // A busy disk slows the commits, which must not end the limit.
+    if (appendCount >= MIN_APPENDS_PER_SECOND * seconds
+        || (isDiskBusy && nowNanos < limitEndNanos)) {
+      limitEndNanos = nowNanos + LIMIT_MEMORY_NANOS;
+    }
+    if (nowNanos >= limitEndNanos) {
       rate.setRate(Double.MAX_VALUE);
     } else {
       rate.updateRate(
-          diskDelaySource.getAsLong() > MAX_DISK_DELAY_NANOS,
+          isDiskBusy,
           Math.max(MIN_BYTES_PER_SECOND, MIN_RATE_PER_APPEND_RATE * appendBytes / seconds),
           START_BYTES_PER_SECOND);
     }

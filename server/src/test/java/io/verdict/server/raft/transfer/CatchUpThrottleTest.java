@@ -26,6 +26,7 @@ final class CatchUpThrottleTest {
   private final EventLoop loop = simulator.startProcess("broker", 1).getLoops().get(0);
   private long diskDelayNanos;
   private boolean isQuorumWaiting;
+  private int appendsPerSecond;
   private int readCount;
 
   private final CatchUpThrottle throttle =
@@ -45,7 +46,7 @@ final class CatchUpThrottleTest {
 
   @Test
   void yieldsToCommitsThatWaitForTheDiskAndStillGainsOnTheLog() {
-    startCatchUp(/* appendsPerSecond= */ 4_096);
+    startCatchUp(/* initialAppendsPerSecond= */ 4_096);
     assertThat(measureMebibytesPerSecond(ofSeconds(3))).isBetween(62.0, 66.0);
 
     diskDelayNanos = ofMillis(20).toNanos();
@@ -58,15 +59,26 @@ final class CatchUpThrottleTest {
   @Test
   void ignoresTheDiskWithFewCommits() {
     diskDelayNanos = ofMillis(20).toNanos();
-    startCatchUp(/* appendsPerSecond= */ 50);
+    startCatchUp(/* initialAppendsPerSecond= */ 50);
 
     assertThat(measureMebibytesPerSecond(ofSeconds(1))).isBetween(62.0, 66.0);
   }
 
   @Test
+  void staysLimitedWhenTheBusyDiskStopsTheCommits() {
+    startCatchUp(/* initialAppendsPerSecond= */ 4_096);
+    simulator.runFor(ofSeconds(1));
+
+    diskDelayNanos = ofMillis(20).toNanos();
+    appendsPerSecond = 0;
+
+    assertThat(measureMebibytesPerSecond(ofSeconds(1))).isBetween(1.5, 2.5);
+  }
+
+  @Test
   void readsThatTheQuorumWaitsForHaveNoRateLimit() {
     diskDelayNanos = ofMillis(20).toNanos();
-    startCatchUp(/* appendsPerSecond= */ 4_096);
+    startCatchUp(/* initialAppendsPerSecond= */ 4_096);
     simulator.runFor(ofSeconds(1));
 
     isQuorumWaiting = true;
@@ -75,7 +87,8 @@ final class CatchUpThrottleTest {
   }
 
   /** Each append has 1 KiB. */
-  private void startCatchUp(int appendsPerSecond) {
+  private void startCatchUp(int initialAppendsPerSecond) {
+    appendsPerSecond = initialAppendsPerSecond;
     loop.execute(
         () -> {
           loop.scheduleRepeating(
