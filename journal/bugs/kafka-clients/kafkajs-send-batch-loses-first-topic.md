@@ -17,3 +17,8 @@
 | The bootstrap object can keep a wrong id, after which every call fails | kafkajs's source; 30 producers with eight disconnections each did not show it |
 
 A refusal of the new proxy's first request does not help, because the concurrent call receives it. A separate listener for proxies would remove the first, second and fourth finding.
+
+**Second attempt: a new rack for the proxy in every Metadata response.** kafkajs then replaces its object for that broker, and a retry no longer counts it as answered. The test's scenario still lost the first topic, also with the bootstrap server as the new proxy.
+kafkajs's log showed why: the request to the former proxy timed out, and after a timeout the retry sends neither a Metadata nor a Produce request. Six producers that refreshed their metadata every 100 ms also opened 341 connections in 8 s, instead of 12.
+
+So once the new proxy has answered, no broker takes part in the loss. And before that, its request equals a `send`. Only the first attempt's approach remains, which keeps the call from being split.

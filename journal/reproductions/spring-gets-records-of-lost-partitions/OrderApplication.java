@@ -1,5 +1,7 @@
 package example;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Map;
@@ -12,7 +14,10 @@ import org.springframework.kafka.annotation.KafkaListener;
 import org.springframework.kafka.core.KafkaTemplate;
 import org.springframework.kafka.listener.ConsumerSeekAware;
 
-/** Every third call exceeds the poll interval. It prints each record of a partition that its thread does not own. */
+/**
+ * While the file "slow" exists, every third call exceeds the poll interval.
+ * It prints each record of a partition that its thread does not own.
+ */
 @SpringBootApplication
 public class OrderApplication implements ConsumerSeekAware {
   private final ThreadLocal<Set<TopicPartition>> ownedPartitions = ThreadLocal.withInitial(HashSet::new);
@@ -39,8 +44,8 @@ public class OrderApplication implements ConsumerSeekAware {
       System.out.println("UNOWNED " + order.value());
     }
     callCount.set(callCount.get() + 1);
-    if (callCount.get() % 3 == 0) {
-      Thread.sleep(Long.getLong("slow.call.ms"));
+    if (callCount.get() % 3 == 0 && Files.exists(Path.of("slow"))) {
+      Thread.sleep(1_800);
     }
     template.send("charges", order.value(), order.value());
   }
