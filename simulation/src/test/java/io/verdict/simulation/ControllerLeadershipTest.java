@@ -338,6 +338,18 @@ class ControllerLeadershipTest {
   }
 
   @Test
+  void leaderWhoseProcessorBecomesSlowerUnderAnUnchangedLoadIsReplaced() {
+    scenario.cluster.controllers.forEach(
+        node -> node.getProcess().setMessageCost(Duration.ofNanos(100_000)));
+    load.measureLatencies(Duration.ofSeconds(7));
+
+    shardLeader.getProcess().setMessageCost(Duration.ofMillis(2));
+    load.measureLatencies(Duration.ofSeconds(5));
+
+    assertThat(getLeaderIds()).doesNotContain(shardLeader.getNodeId());
+  }
+
+  @Test
   void pausesOfAllControllersExtendTheTimeout() {
     for (SimulatedNode node : scenario.cluster.controllers) {
       scenario.context.scheduleRepeating(

@@ -88,13 +88,12 @@ class PartitionLeadershipTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "load-is-not-failure: a slower CPU has the utilization of a higher load",
-      withExceptions = MultipleFailuresError.class)
   void replacesBrokerWhoseCpuBecomesSlowerUnderAnUnchangedLoad() {
     broker.getProcess().setMessageCost(BUSY_MESSAGE_COST);
 
     assertAll(this::assertCalmAfterTwoSeconds);
+    scenario.runFor(ofSeconds(15));
+    assertThat(countLeaderships(broker)).isZero();
   }
 
   @Test

@@ -196,6 +196,7 @@ public sealed interface ControllerMessage extends Message {
    * @param loopDelayNanos how late its event loop runs timers
    * @param queueDelayNanos how long its events wait for other work
    * @param utilizationPerMille the thousandths of a core that it uses
+   * @param workRate null before wire version 5
    */
   @Tag(30)
   record ServiceReport(
@@ -204,7 +205,8 @@ public sealed interface ControllerMessage extends Message {
       int lossPerMille,
       long loopDelayNanos,
       @TaggedField(0) long queueDelayNanos,
-      @TaggedField(1) int utilizationPerMille)
+      @TaggedField(1) int utilizationPerMille,
+      @TaggedField(2) @Nullable WorkRate workRate)
       implements ControllerMessage, NodeOnly {}
 
   /**

@@ -341,6 +341,7 @@ public sealed interface RaftMessage extends Message.NodeOnly {
    * @param queueDelayNanos how long the events of the group's loop wait
    * @param utilizationPerMille the thousandths of a core that all the sender's loops use
    * @param leaderPriority higher for a sender whose rack is preferred
+   * @param workRate that of all the sender's loops; null before wire version 5
    */
   @Tag(20)
   record HealthReport(
@@ -352,7 +353,8 @@ public sealed interface RaftMessage extends Message.NodeOnly {
       boolean isCold,
       @TaggedField(0) long queueDelayNanos,
       @TaggedField(1) int utilizationPerMille,
-      @TaggedField(2) int leaderPriority)
+      @TaggedField(2) int leaderPriority,
+      @TaggedField(3) @Nullable WorkRate workRate)
       implements RaftMessage, GroupMessage {
     /** A report is valid in any term, and starts none. */
     @Override

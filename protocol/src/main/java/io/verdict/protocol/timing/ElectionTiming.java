@@ -93,6 +93,14 @@ public record ElectionTiming(Timing timing) {
     return timing.getDurableResponseNanos();
   }
 
+  /**
+   * Returns how long a controller's processor must stay slow. An election repeats every pending
+   * commit of the shard, so it outlasts the slow start of a leader with cold code.
+   */
+  public long getSlowProcessorNanos() {
+    return 2 * getSuccessorGraceNanos();
+  }
+
   /** Returns how long a disk, a store or an event loop may stall before its node is demoted. */
   public long getStallTimeoutNanos() {
     return new ReplicationTiming(timing).getDiskTimeoutNanos();

@@ -41,6 +41,11 @@ public record ReplicationTiming(Timing timing) {
     return 6 * getPauseMemoryNanos();
   }
 
+  /** Returns how long a broker's processor must stay slow before the broker is demoted. */
+  public long getSlowProcessorNanos() {
+    return timing.getDurableResponseNanos();
+  }
+
   /** Returns whether a median round trip is slow, compared with that of the other nodes. */
   public boolean isSlow(long roundTripNanos, long referenceNanos) {
     return roundTripNanos > 2 * referenceNanos + timing.getRoundTripNanos() / 4;

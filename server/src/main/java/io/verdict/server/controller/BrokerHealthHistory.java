@@ -131,10 +131,15 @@ final class BrokerHealthHistory {
     backoffLevel = isRepeatedImpairment ? Math.min(backoffLevel + 1, MAX_BACKOFF_LEVEL) : 0;
   }
 
+  /** Makes the backoff after the current demotion at least as long as that after a restart. */
+  void applyFullBackoff() {
+    backoffLevel = Math.max(backoffLevel, FULL_BACKOFF_LEVEL);
+  }
+
   private void endImpairment() {
     if (demoted) {
       if (symptomSeenNanos - onsetNanos > timing.getBrokerTimeoutNanos()) {
-        backoffLevel = Math.max(backoffLevel, FULL_BACKOFF_LEVEL);
+        applyFullBackoff();
       } else {
         briefFaultNanos = symptomSeenNanos;
       }

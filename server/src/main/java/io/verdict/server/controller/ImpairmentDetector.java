@@ -52,7 +52,7 @@ final class ImpairmentDetector {
     this.metadata = metadata;
     this.liveness = liveness;
     this.traffic = traffic;
-    provenLoad = new ProvenLoad(timing);
+    provenLoad = new ProvenLoad(timing, timing.getSlowProcessorNanos());
     this.timing = timing;
     this.changeListener = changeListener;
     loop.scheduleRepeating(2 * timing.getProbeIntervalNanos(), this::evaluateBrokers);
@@ -92,12 +92,19 @@ final class ImpairmentDetector {
           table.isMissedByOneWitness(nodeId) ? table.getToleratedSilenceNanos(nodeId) : -1;
       Symptom symptom = findSymptom(session, table, nowNanos);
       provenLoad.recordNode(nodeId, table, symptom != null, nowNanos);
+      if (symptom == null) {
+        symptom = provenLoad.findSlowProcessor(nodeId, table);
+      }
       BrokerHealthHistory record = session.service;
       changed |= record.updateSymptom(symptom, nowNanos);
       if (symptom != null
           && !record.isDemoted()
           && shouldDemote(session, symptom.cause(), table, assignments.get(), sessions)) {
         record.startDemotion(symptom, nowNanos);
+        if (provenLoad.findSlowProcessor(nodeId, table) != null) {
+          // The demotion removes the queue, so the symptom's end shows no recovery.
+          record.applyFullBackoff();
+        }
         changed = true;
       }
     }
@@ -195,7 +202,8 @@ final class ImpairmentDetector {
           || peers.stream().anyMatch(peer -> !peer.service.hadBriefFault(nowNanos));
     }
     return (cause != Cause.SLOW
-            || (session.service.isConfirmed(nowNanos) && !provenLoad.isBusy(nodeId, table)))
+            || (session.service.isConfirmed(nowNanos) && !provenLoad.isBusy(nodeId, table))
+            || provenLoad.findSlowProcessor(nodeId, table) != null)
         && peers.stream()
             .anyMatch(
                 peer ->

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * changes significantly.
  */
 public final class ServiceReporter {
+  private static final int SIGNIFICANT_UTILIZATION_PER_MILLE = 200;
+
   private final LoopContext context;
   private final PeerMonitor peers;
   private final LogStore logStore;
@@ -32,7 +34,7 @@ public final class ServiceReporter {
   /** The loops share one disk and one host, so only loop 0 reports on those. */
   private final @Nullable LossMeter lossMeter;
 
-  private ServiceReport sentReport = new ServiceReport(List.of(), 0, 0, 0, 0, 0);
+  private ServiceReport sentReport = new ServiceReport(List.of(), 0, 0, 0, 0, 0, null);
   private long nextReportNanos;
 
   /** Starts reporting; every loop of a broker needs one reporter. */
@@ -87,7 +89,8 @@ public final class ServiceReporter {
         lossMeter == null ? 0 : lossMeter.getLossPerMille(),
         peers.getLoopDelayNanos(),
         load.getQueueDelayNanos(),
-        (int) (1_000 * load.getUtilization()));
+        (int) (1_000 * load.getUtilization()),
+        load.getWorkRate());
   }
 
   private long measureDiskStall() {
@@ -103,6 +106,8 @@ public final class ServiceReporter {
             > Math.max(
                 timing.getSuspicionNanos(),
                 timing.getQueuedResponseNanos(sentReport.queueDelayNanos()) * 5 / 4)
+        || Math.abs(report.utilizationPerMille() - sentReport.utilizationPerMille())
+            > SIGNIFICANT_UTILIZATION_PER_MILLE
         || isChanged(sentReport.diskStallNanos(), report.diskStallNanos())) {
       return true;
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.verdict.protocol.message.ControllerMessage.PeerMeasurement;
 import io.verdict.protocol.message.ControllerMessage.ServiceReport;
+import io.verdict.protocol.message.WorkRate;
 import io.verdict.protocol.metadata.Impairment.Cause;
 import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.runtime.LossMeter;
@@ -34,6 +35,8 @@ public final class HealthTable {
   /** A throttled node has a queue too, but it cannot use this much of a core. */
   private static final int SATURATED_PER_MILLE = 500;
 
+  private static final int OUTLIER_QUEUE_FACTOR = 3;
+
   /** The report of one event loop. */
   public record Row(int nodeId, @Nullable String rack, ServiceReport report) {}
 
@@ -52,6 +55,9 @@ public final class HealthTable {
     long queueDelayNanos;
     int lossPerMille;
     int utilizationPerMille;
+
+    /** Null for a node of release 0.4. */
+    @Nullable WorkRate workRate;
 
     /** The longest round trip that a majority of the witnesses reaches. */
     long roundTripNanos;
@@ -73,6 +79,7 @@ public final class HealthTable {
 
   private final long busyRoundTripNanos;
   private final long typicalDiskStallNanos;
+  private final long typicalQueueDelayNanos;
   private final long commonSilenceNanos;
 
   public HealthTable(ReplicationTiming timing, Collection<Row> rows) {
@@ -100,6 +107,8 @@ public final class HealthTable {
             : Math.max(timing.getBusyRoundTripNanos(medianNanos), saturatedNanos);
     typicalDiskStallNanos =
         getLowerMedian(reporters.stream().mapToLong(node -> node.diskStallNanos));
+    typicalQueueDelayNanos =
+        getLowerMedian(reporters.stream().mapToLong(node -> node.queueDelayNanos));
     commonSilenceNanos =
         computeCommonSilenceNanos(
             timing,
@@ -136,12 +145,23 @@ public final class HealthTable {
     return getNode(nodeId).utilizationPerMille;
   }
 
+  /** Returns the sum over the node's event loops, or null if it reports none. */
+  @Nullable WorkRate getWorkRate(int nodeId) {
+    return getNode(nodeId).workRate;
+  }
+
   /** Returns whether a node is working, and its own queue explains a slow round trip. */
   boolean isSaturated(int nodeId) {
     Node node = getNode(nodeId);
     return node.utilizationPerMille >= SATURATED_PER_MILLE
         && timing.getQueuedResponseNanos(node.queueDelayNanos)
             >= Math.max(node.roundTripNanos, timing.getBusyRoundTripNanos(0));
+  }
+
+  /** Returns whether a node is saturated while most others have no comparable queue. */
+  boolean isSaturatedAlone(int nodeId) {
+    return isSaturated(nodeId)
+        && getNode(nodeId).queueDelayNanos > OUTLIER_QUEUE_FACTOR * typicalQueueDelayNanos;
   }
 
   public boolean isHeardByAllWitnesses(int nodeId) {
@@ -226,6 +246,10 @@ public final class HealthTable {
     node.lossPerMille = Math.max(node.lossPerMille, report.lossPerMille());
     node.diskStallNanos = Math.max(node.diskStallNanos, report.diskStallNanos());
     node.utilizationPerMille += report.utilizationPerMille();
+    WorkRate workRate = report.workRate();
+    if (workRate != null) {
+      node.workRate = node.workRate == null ? workRate : node.workRate.addRate(workRate);
+    }
     for (PeerMeasurement measurement : report.peers()) {
       nodes
           .computeIfAbsent(measurement.nodeId(), unused -> new Node())

@@ -29,7 +29,8 @@ public record LoopContext(
       ClusterView cluster,
       Authorizer authorizer,
       NodeMemory memory) {
-    LoopLoad load = new LoopLoad(loop);
+    LoopMetrics metrics = new LoopMetrics();
+    LoopLoad load = new LoopLoad(loop, dispatcher::getMessageCount, metrics.traffic()::getTotalBytes);
     return new LoopContext(
         identity,
         loop,
@@ -38,7 +39,7 @@ public record LoopContext(
         dispatcher,
         cluster,
         authorizer,
-        new LoopMetrics(),
+        metrics,
         memory,
         load,
         new BackgroundQueue(loop, load));

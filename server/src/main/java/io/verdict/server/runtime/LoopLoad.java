@@ -2,7 +2,9 @@ package io.verdict.server.runtime;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.verdict.protocol.message.WorkRate;
 import io.verdict.protocol.net.EventLoop;
+import java.util.function.LongSupplier;
 
 /**
  * The one measure of an event loop's own load. It follows neither the network nor the disk, and a
@@ -16,13 +18,35 @@ public final class LoopLoad {
   private static final int MAX_DELAY_PER_CPU_TIME = 20;
 
   private final EventLoop loop;
+  private final RateMeter messageMeter;
+  private final RateMeter byteMeter;
   private long sampleNanos;
   private long sampleCpuNanos;
   private volatile long queueDelayNanos;
   private volatile double utilization;
 
-  public LoopLoad(EventLoop loop) {
+  /** The smoothed rate of a counter that only the loop may read. */
+  private static final class RateMeter {
+    private final LongSupplier counter;
+    private long sampleCount;
+    volatile double ratePerSecond;
+
+    RateMeter(LongSupplier counter) {
+      this.counter = counter;
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes.
+    void takeSample(double intervalNanos, double weight) {
+      long count = counter.getAsLong();
+      ratePerSecond += weight * ((count - sampleCount) * 1e9 / intervalNanos - ratePerSecond);
+      sampleCount = count;
+    }
+  }
+
+  public LoopLoad(EventLoop loop, LongSupplier messageCount, LongSupplier clientBytes) {
     this.loop = loop;
+    messageMeter = new RateMeter(messageCount);
+    byteMeter = new RateMeter(clientBytes);
   }
 
   /** Must be called on the loop. Until then the load is 0. */
@@ -45,6 +69,11 @@ public final class LoopLoad {
     return utilization;
   }
 
+  /** Returns the work for which the loop has used that fraction. */
+  public WorkRate getWorkRate() {
+    return new WorkRate((long) messageMeter.ratePerSecond, (long) byteMeter.ratePerSecond);
+  }
+
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes.
   private void takeSample() {
     long nowNanos = loop.getMonotonicNanos();
@@ -56,6 +85,8 @@ public final class LoopLoad {
     double weight = intervalNanos / (intervalNanos + SMOOTHING_NANOS);
     queueDelayNanos += (long) (weight * (delayNanos - queueDelayNanos));
     utilization += weight * (Math.min(1, cpuNanos / intervalNanos) - utilization);
+    messageMeter.takeSample(intervalNanos, weight);
+    byteMeter.takeSample(intervalNanos, weight);
     sampleNanos = nowNanos;
     sampleCpuNanos = totalCpuNanos;
   }

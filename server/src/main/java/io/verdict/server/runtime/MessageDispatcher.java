@@ -33,6 +33,7 @@ public final class MessageDispatcher implements ConnectionHandler {
 
   private Consumer<List<? extends Message>> prefetcher = messages -> {};
   private @Nullable TickQueue tickQueue;
+  private long messageCount;
 
   /** Registers the only handler of a message record, or of every record of a sealed family. */
   public <T extends Message> void register(Class<T> type, BiConsumer<Connection, T> handler) {
@@ -83,6 +84,16 @@ public final class MessageDispatcher implements ConnectionHandler {
     closeListeners.add(listener);
   }
 
+  /** Counts a message of this loop that is dispatched elsewhere, such as a Kafka request. */
+  public void countMessage() {
+    messageCount++;
+  }
+
+  /** Returns how many messages this loop has handled, nested ones included. */
+  long getMessageCount() {
+    return messageCount;
+  }
+
   @Override
   public void onOpen(Connection connection) {
     openListeners.forEach(listener -> listener.accept(connection));
@@ -90,6 +101,7 @@ public final class MessageDispatcher implements ConnectionHandler {
 
   @Override
   public void onMessage(Connection connection, Message message) {
+    countMessage();
     Tracer.recordReceipt(message);
     BiConsumer<Connection, Message> handler = handlers.get(message.getClass());
     boolean fromClient = connection.getPeer().node() == null;

@@ -29,6 +29,7 @@ public final class TrafficMeter {
   private Map<Client, ByteCounts> currentWindow = new HashMap<>();
   private Map<Client, ByteCounts> previousWindow = Map.of();
   private long windowIndex;
+  private long totalBytes;
 
   // The latest lookup in the current window, which most native writes repeat.
   private @Nullable ByteCounts lastCounts;
@@ -50,6 +51,12 @@ public final class TrafficMeter {
     }
     counts.writtenBytes += writtenBytes;
     counts.readBytes += readBytes;
+    totalBytes += writtenBytes + readBytes;
+  }
+
+  /** Returns what all clients have written and read since the start. */
+  long getTotalBytes() {
+    return totalBytes;
   }
 
   private ByteCounts findCounts(String principal, @Nullable String clientId) {

@@ -327,6 +327,7 @@ public final class KafkaConnection {
       // Outdated metadata would deny existing topics, and a list of topics has no error code.
       throw new InvalidRequestException("The node has not received the current metadata yet");
     }
+    loop.getContext().dispatcher().countMessage();
     hasRequestedCoordinator |= apiKey == ApiKeys.FIND_COORDINATOR;
     KafkaLoop.Api api = loop.findApi(apiKey, request.getVersion());
     if (api != null) {

@@ -48,10 +48,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +84,7 @@ public final class RaftHost implements ReplicaHost, HealthContext {
   private final Runnable flushTask = this::flushReplicas;
   private LongSupplier otherLoopStallSource = () -> 0;
   private int leaderPriority;
-  private DoubleSupplier nodeUtilizationSource = () -> 0;
+  private Supplier<List<LoopLoad>> nodeLoadsSource = () -> List.of(getLoad());
   private IntPredicate targetAgreement = nodeId -> true;
   private @Nullable LossMeter lossMeter;
   private boolean flushScheduled;
@@ -236,14 +236,14 @@ public final class RaftHost implements ReplicaHost, HealthContext {
     otherLoopStallSource = source;
   }
 
-  /** Sets the source of the cores that all event loops of this node use. */
-  public void setNodeUtilizationSource(DoubleSupplier source) {
-    nodeUtilizationSource = source;
+  /** Sets the source of the loads of all event loops of this node. */
+  public void setNodeLoadsSource(Supplier<List<LoopLoad>> source) {
+    nodeLoadsSource = source;
   }
 
   @Override
-  public double getNodeUtilization() {
-    return nodeUtilizationSource.getAsDouble();
+  public List<LoopLoad> listNodeLoads() {
+    return nodeLoadsSource.get();
   }
 
   @Override

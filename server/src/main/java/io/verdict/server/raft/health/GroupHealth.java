@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.verdict.protocol.message.ControllerMessage.PeerMeasurement;
 import io.verdict.protocol.message.ControllerMessage.ServiceReport;
 import io.verdict.protocol.message.RaftMessage.HealthReport;
+import io.verdict.protocol.message.WorkRate;
 import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.metadata.Impairment.Cause;
 import io.verdict.protocol.net.Connection;
@@ -16,6 +17,7 @@ import io.verdict.server.raft.LogStore;
 import io.verdict.server.raft.StateMachine;
 import io.verdict.server.raft.context.LogContext;
 import io.verdict.server.raft.context.ReplicaContext;
+import io.verdict.server.runtime.LoopLoad;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -36,7 +38,7 @@ public final class GroupHealth {
   private static final int ROUNDS_PER_REPORT = 3;
 
   private static final HealthReport NO_REPORT =
-      new HealthReport(0, Map.of(), 0, 0, null, false, 0, 0, 0);
+      new HealthReport(0, Map.of(), 0, 0, null, false, 0, 0, 0, null);
 
   private final HealthContext host;
   private final ReplicaContext replica;
@@ -80,7 +82,7 @@ public final class GroupHealth {
   public GroupHealth(
       HealthContext host, ReplicaContext replica, ElectionTiming timing, LeaderTimeout timeout) {
     this.timeout = timeout;
-    provenLoad = new ProvenLoad(host.getTiming());
+    provenLoad = new ProvenLoad(host.getTiming(), timing.getSlowProcessorNanos());
     this.host = host;
     this.replica = replica;
     this.timing = timing;
@@ -198,6 +200,7 @@ public final class GroupHealth {
       roundTrips.put(
           peerId, host.getPeerMonitor().getRoundTripNanos(peerId, ROUND_TRIP_PERCENTILE));
     }
+    List<LoopLoad> loads = host.listNodeLoads();
     HealthReport report =
         new HealthReport(
             replica.getGroupId(),
@@ -207,8 +210,9 @@ public final class GroupHealth {
             findOwnStall(),
             host.getNowNanos() < coldEndNanos,
             host.getLoad().getQueueDelayNanos(),
-            (int) (1_000 * host.getNodeUtilization()),
-            host.getLeaderPriority());
+            (int) (1_000 * loads.stream().mapToDouble(LoopLoad::getUtilization).sum()),
+            host.getLeaderPriority(),
+ loads.stream().map(LoopLoad::getWorkRate).reduce(WorkRate.ZERO, WorkRate::addRate));
     handleReport(host.getNodeId(), report);
     for (int peerId : peerIds) {
       Connection connection = host.getOpenConnection(peerId, replica.getGroupId());
@@ -261,8 +265,11 @@ public final class GroupHealth {
           Symptom symptom = node.isUnresponsive ? null : table.findSlowness(nodeId);
           provenLoad.recordNode(nodeId, table, node.isUnresponsive || symptom != null, nowNanos);
           node.isBusy = provenLoad.isBusy(nodeId, table);
+          if (symptom == null || (node.isBusy && symptom.cause() == Cause.SLOW)) {
+            symptom = provenLoad.findSlowProcessor(nodeId, table);
+          }
           node.slowness =
-              symptom == null || (node.isBusy && symptom.cause() == Cause.SLOW)
+              symptom == null
                   ? null
                   : new Impairment(nodeId, symptom.cause(), true, symptom.detail());
           node.impairment = findImpairment(nodeId, node);
@@ -307,7 +314,8 @@ public final class GroupHealth {
             report.lossPerMille(),
             report.loopDelayNanos(),
             report.queueDelayNanos(),
-            report.utilizationPerMille()));
+            report.utilizationPerMille(),
+ report.workRate()));
   }
 
   /** A throttled node measures only while it runs, so the other end's round trip counts too. */

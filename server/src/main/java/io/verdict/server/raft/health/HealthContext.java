@@ -3,6 +3,7 @@ package io.verdict.server.raft.health;
 import io.verdict.server.raft.context.HostContext;
 import io.verdict.server.raft.context.ReplicaContext;
 import io.verdict.server.runtime.LoopLoad;
+import java.util.List;
 import java.util.Collection;
 
 /** The measurements of one event loop. */
@@ -21,6 +22,6 @@ public interface HealthContext extends HostContext {
   /** Elected groups prefer the nodes with the highest. */
   int getLeaderPriority();
 
-  /** Returns the cores that all event loops of this node use. */
-  double getNodeUtilization();
+  /** Returns the load of each event loop of this node. */
+  List<LoopLoad> listNodeLoads();
 }
