@@ -69,6 +69,6 @@ With 5 controllers at 3,000/s, shards still returned after 30 s, presumably beca
 
 ## Not changed
 
-- **A leader with a slow CPU counts as busy, and keeps its shard.** That is why the episode lasted 9 s. Telling it from a busy shard needs each leader's CPU time per commit in the health reports.
+- **A leader with a slow CPU counted as busy, and kept its shard.** That is why the episode lasted 9 s. [It is now replaced](load-is-not-failure.md#a-slow-processor) after 4 s.
 - **Partitions still return to a restarted broker after 30 s,** in batches of 1, 3, 12 and 32 in the pair above. Those seconds had a p99 of 436 to 724 ms, against 410 in calm seconds and 729 to 798 at the broker's kill.
   Under `failures` on 60 brokers, a batch returns about every 4 s. Deferring them would leave each failed broker's peers with half as much load again.

@@ -44,7 +44,7 @@ Both runs were overloaded from their ramp on, which was too steep, so they say n
 
 - **That `LoopLoad` can replace the percentile of timer delays.** It leaves out pauses by design, and frequent pauses of all nodes must still extend the timeouts.
 - **That the old tests modelled load.** They delayed a leader's packets and used no CPU, which is exactly a fault. They now charge CPU too, and expect no move instead of one or two.
-- A node whose CPU is slower looks busy, and keeps its leaderships. So does a node that has a real fault just after its load has risen above all recent ones.
+- A node whose CPU is slower looked busy, [until nodes reported their work](#a-slow-processor). A node that has a real fault just after its load has risen above all recent ones still keeps its leaderships.
 - A node of release 0.3 reports no load, so during a rolling upgrade it never counts as busy.
 
 ## Later changes
@@ -56,6 +56,35 @@ Both runs were overloaded from their ramp on, which was too steep, so they say n
 - **No leadership returns to a broker that already leads its share, and more than its peer.** On 81 machines, a batch of returns gave a slow broker 12 more partitions 2 s after a failover had given it 41.
 - **A peer of release 0.3 gets one heartbeat at a time.** Its responses carry no send time. With overlapping heartbeats the estimate of that time fell behind by every round's lateness, so a rolling upgrade reported round trips of 21 s and demoted healthy controllers.
   The simulator's rounds are exact and hid this. `LinkProbeTest` runs late ones.
+
+## A slow processor
+
+A slow processor raises the utilization as a load does, so such a node was excused. Its round trip often showed nothing either: in the simulated case it was 27 ms, below the threshold of 35, while the checkouts took 60 ms instead of 4.
+
+Reports now carry a `WorkRate`: the messages that the loops handle, and the clients' bytes. `ProvenLoad` keeps the highest fast values of both, beside the utilization. A node is `SLOW` when all of these hold:
+
+| Condition | Reason |
+|---|---|
+| It is saturated, with three times the median queue delay | The queue is the harm. A cluster that is overloaded as a whole repeats and refuses requests, which changes their cost |
+| It uses more CPU time than any node has under a proven load | A controller that only follows handles few messages for its CPU time |
+| Per message **and** per byte, it needs 1.5 times the proven CPU time | A higher load lowers both, through larger batches. One sum would need weights for small and large records |
+| That has lasted 0.5 s on a broker, or 3 s on a controller, net of the interruptions | An election repeats all pending commits, and a new leader starts slowly |
+
+The limits on demotions apply as before. A broker then gets the full backoff, and for a minute its CPU time proves no load. A node of release 0.4 reports no work, and is excused as before.
+
+RESULTS
+
+### Wrong guesses
+
+- **That a fivefold slowdown would show as a fivefold CPU time.** The queue enlarges the batches, so the loop went from 45% to only 75 to 90% of its shared core. With a factor of 2, the demotion took 7.8 s.
+- **That an overload always lowers the cost per message.** In a collapse on shared cores, with one hot partition, a broker used 54% for 80,000 messages after 36% for 109,000, and was demoted. The comparison of the queues was added for that.
+- **That the usual backoff would do.** The demotion ends the symptom within a second, which counted as a brief fault. The leaderships returned after 5 s, and the slow follower had meanwhile proven 67% of a core.
+
+### What remains
+
+- A host that withholds a processor, and accounts for it as stolen time, does not raise the CPU time. Such a node is judged by its round trip as before, and is still excused while it is saturated at half a core or more.
+- Requests that cost more per message and per byte look like a slow processor, if only one node gets them. They then move once.
+- The same goes unnoticed on a cluster whose proven utilization is above 0.8 of a loop.
 
 ## Not built
 

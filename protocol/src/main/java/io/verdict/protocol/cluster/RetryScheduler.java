@@ -1,5 +1,6 @@
 package io.verdict.protocol.cluster;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -32,6 +33,14 @@ public final class RetryScheduler implements ClusterView.Listener {
 
   /** Bounds how often the pending requests are scanned. */
   private static final long MIN_TIMER_DELAY_NANOS = MILLISECONDS.toNanos(5);
+
+  /**
+   * In a stall some timeout is always due, and each scan reads the whole backlog. So timeouts wait
+   * this long per pending request for the next scan, which keeps the scans' cost constant.
+   */
+  private static final long SCAN_DELAY_PER_REQUEST_NANOS = MICROSECONDS.toNanos(250);
+
+  private static final long MAX_SCAN_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
   /** Why a request is sent. */
   public enum Cause {
@@ -416,20 +425,31 @@ public final class RetryScheduler implements ClusterView.Listener {
     timer = null;
     timerNanos = Long.MAX_VALUE;
     long nowNanos = loop.getMonotonicNanos();
-    long nextDueNanos = Long.MAX_VALUE;
+    long nextBackoffEndNanos = Long.MAX_VALUE;
+    long nextTimeoutEndNanos = Long.MAX_VALUE;
+    long requestCount = 0;
+    List<Request> dueRequests = new ArrayList<>();
     failingCount = 0;
     for (Request request = first; request != null; request = request.next) {
+      requestCount++;
       failingCount += request.failureCount > 0 ? 1 : 0;
       if (request.dueNanos <= nowNanos && !request.isBackingOff) {
         // In a growing queue, responses have become slower since the request was sent.
         request.dueNanos = computeTimeoutEndNanos(request);
       }
-      if (request.dueNanos > nowNanos) {
-        nextDueNanos = Math.min(nextDueNanos, request.dueNanos);
+      if (request.dueNanos <= nowNanos) {
+        dueRequests.add(request);
+      } else if (request.isBackingOff) {
+        nextBackoffEndNanos = Math.min(nextBackoffEndNanos, request.dueNanos);
+      } else {
+        nextTimeoutEndNanos = Math.min(nextTimeoutEndNanos, request.dueNanos);
       }
     }
-    scheduleTimer(nextDueNanos);
-    for (Request request : listRequests(candidate -> candidate.dueNanos <= nowNanos)) {
+    long scanDelayNanos =
+        Math.min(requestCount * SCAN_DELAY_PER_REQUEST_NANOS, MAX_SCAN_DELAY_NANOS);
+    scheduleTimer(
+        Math.min(nextBackoffEndNanos, Math.max(nextTimeoutEndNanos, nowNanos + scanDelayNanos)));
+    for (Request request : dueRequests) {
       request.timeoutCount += request.isBackingOff ? 0 : 1;
       resendRequest(request, request.isBackingOff ? Cause.BACKOFF : Cause.TIMEOUT);
     }

@@ -39,6 +39,9 @@ public final class VoteSender implements ClusterView.Listener {
 
   private static final long UNDECIDED = Long.MAX_VALUE;
 
+  /** A lookup costs several cache misses, and only finds that an obsolete vote may be dropped. */
+  private static final int TICKS_PER_LOOKUP = 10;
+
   /** Has all that a periodic scan reads, since by then each further object is a cache miss. */
   private final class SentVote implements ShardSender.Request {
     final int groupId;
@@ -234,8 +237,11 @@ public final class VoteSender implements ClusterView.Listener {
   }
 
   private boolean isUndecided(SentVote sent) {
-    if (sent.transaction != null && !sent.transaction.isOpen()) {
-      return false;
+    if (sent.transaction != null) {
+      boolean isLookupDue = (tickCount - sent.castTick + 1) % TICKS_PER_LOOKUP == 0;
+      if (!isLookupDue || !sent.transaction.isOpen()) {
+        return sent.transaction.isOpen();
+      }
     }
     // A snapshot may have replaced the partition's state.
     PartitionTransaction current = findTransaction(sent.groupId, sent.vote);
