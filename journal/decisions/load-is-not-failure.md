@@ -72,7 +72,16 @@ Reports now carry a `WorkRate`: the messages that the loops handle, and the clie
 
 The limits on demotions apply as before. A broker then gets the full backoff, and for a minute its CPU time proves no load. A node of release 0.4 reports no work, and is excused as before.
 
-RESULTS
+Real processes: 3 controllers, 3 brokers and the load on five cores, at 10,000 checkouts/s. A patched event loop spun for a multiple of each iteration's CPU time, first on one broker and 10 s later on one controller.
+The cells are the p99 of single seconds in ms, against 20 to 60 before the fault. Every check passed.
+
+| | Excused, as before | Judged by its work |
+|---|---|---|
+| A broker is 5 times slower: the first two seconds | 301 to 514, in three runs | 492 to 1,008, in three runs |
+| Later seconds | 131 to 440, for good | 24 to 124 after its demotion, which took 0.7, 0.9 and 2.2 s |
+| A controller is 15 times slower, one run each | 10,813, and 625,458 refusals | 198; replaced after 3.8 s |
+
+The broker's failover adds to its backlog, so the onset is worse. Two of the three runs on each side used earlier builds. The controller of the left column still had the slow broker beside it.
 
 ### Wrong guesses
 

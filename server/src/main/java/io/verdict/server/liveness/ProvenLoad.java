@@ -22,7 +22,10 @@ public final class ProvenLoad {
 
   private static final int EQUAL_MARGIN_PER_MILLE = 50;
 
-  /** A processor is slow if the same work takes it this many times the proven CPU time. Its queue enlarges its batches, which hides much of a slowdown. */
+  /**
+   * A processor is slow if the same work takes it this many times the proven CPU time. Its queue
+   * enlarges its batches, which hides much of a slowdown.
+   */
   private static final double SLOW_PROCESSOR_FACTOR = 1.5;
 
   /** A time in which a node has had no symptom, and its lowest load in that time. */
@@ -93,11 +96,13 @@ public final class ProvenLoad {
   private Processor updateProcessor(int nodeId, HealthTable table, long nowNanos) {
     Processor processor = processorsByNodeId.computeIfAbsent(nodeId, unused -> new Processor());
     // One sample says nothing about the time for which a node was down.
-    long elapsedNanos = Math.min(nowNanos - processor.sampleNanos, timing.getHeartbeatIntervalNanos());
+    long elapsedNanos =
+        Math.min(nowNanos - processor.sampleNanos, timing.getHeartbeatIntervalNanos());
     processor.sampleNanos = nowNanos;
     processor.inefficientNanos =
         Longs.constrainToRange(
-            processor.inefficientNanos + (isInefficient(nodeId, table) ? elapsedNanos : -elapsedNanos),
+            processor.inefficientNanos
+                + (isInefficient(nodeId, table) ? elapsedNanos : -elapsedNanos),
             0,
             slowProcessorTimeoutNanos * 3 / 2);
     if (processor.inefficientNanos >= slowProcessorTimeoutNanos) {

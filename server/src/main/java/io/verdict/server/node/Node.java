@@ -341,7 +341,9 @@ public final class Node {
         context, cluster, logStore, raft.getPeerMonitor(), environment.compilationNanos());
     fence.setConflictListener(rollbackDetector::recordConflict);
     raft.setOtherLoopStallSource(() -> loopWatchdog.getStallNanos(loopIndex));
-    raft.setNodeLoadsSource(() -> servingLoops.getNow(List.of()).stream().map(other -> other.context().load()).toList());
+    raft.setNodeLoadsSource(
+        () ->
+            servingLoops.getNow(List.of()).stream().map(other -> other.context().load()).toList());
     raft.setLeaderPriority(components.controller().rackPreference().getPriority(config.rack()));
     raft.setTargetAgreement(new ControllerAgreement(context)::hasSameControllers);
     Controller controller = null;

@@ -30,7 +30,8 @@ public record LoopContext(
       Authorizer authorizer,
       NodeMemory memory) {
     LoopMetrics metrics = new LoopMetrics();
-    LoopLoad load = new LoopLoad(loop, dispatcher::getMessageCount, metrics.traffic()::getTotalBytes);
+    LoopLoad load =
+        new LoopLoad(loop, dispatcher::getMessageCount, metrics.traffic()::getTotalBytes);
     return new LoopContext(
         identity,
         loop,

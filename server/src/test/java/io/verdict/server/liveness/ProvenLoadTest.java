@@ -87,7 +87,13 @@ class ProvenLoadTest {
     long queueDelayNanos = MILLISECONDS.toNanos(queueDelayMillis);
     var report = new ServiceReport(List.of(), 0, 0, 0, queueDelayNanos, utilizationPerMille, rate);
     var peerReport = new ServiceReport(List.of(), 0, 0, 0, peerQueueDelayNanos, 300, PROVEN_RATE);
-    var table = new HealthTable(timing, List.of(new Row(NODE_ID, null, report), new Row(2, null, peerReport), new Row(3, null, peerReport)));
+    var table =
+        new HealthTable(
+            timing,
+            List.of(
+                new Row(NODE_ID, null, report),
+                new Row(2, null, peerReport),
+                new Row(3, null, peerReport)));
     for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
       nowNanos += MILLISECONDS.toNanos(100);
       provenLoad.recordNode(NODE_ID, table, /* hasSymptom= */ false, nowNanos);

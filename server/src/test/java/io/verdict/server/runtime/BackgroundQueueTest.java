@@ -18,7 +18,8 @@ class BackgroundQueueTest {
 
   private final Simulator simulator = new Simulator(1);
   private final EventLoop loop = simulator.startProcess("broker", 1).getLoops().get(0);
-  private final BackgroundQueue queue = new BackgroundQueue(loop, new LoopLoad(loop, () -> 0, () -> 0));
+  private final BackgroundQueue queue =
+      new BackgroundQueue(loop, new LoopLoad(loop, () -> 0, () -> 0));
   private final List<String> startedTasks = new ArrayList<>();
 
   @Test

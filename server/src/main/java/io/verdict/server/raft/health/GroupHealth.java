@@ -212,7 +212,7 @@ public final class GroupHealth {
             host.getLoad().getQueueDelayNanos(),
             (int) (1_000 * loads.stream().mapToDouble(LoopLoad::getUtilization).sum()),
             host.getLeaderPriority(),
- loads.stream().map(LoopLoad::getWorkRate).reduce(WorkRate.ZERO, WorkRate::addRate));
+            loads.stream().map(LoopLoad::getWorkRate).reduce(WorkRate.ZERO, WorkRate::addRate));
     handleReport(host.getNodeId(), report);
     for (int peerId : peerIds) {
       Connection connection = host.getOpenConnection(peerId, replica.getGroupId());
@@ -315,7 +315,7 @@ public final class GroupHealth {
             report.loopDelayNanos(),
             report.queueDelayNanos(),
             report.utilizationPerMille(),
- report.workRate()));
+            report.workRate()));
   }
 
   /** A throttled node measures only while it runs, so the other end's round trip counts too. */

@@ -3,8 +3,8 @@ package io.verdict.server.raft.health;
 import io.verdict.server.raft.context.HostContext;
 import io.verdict.server.raft.context.ReplicaContext;
 import io.verdict.server.runtime.LoopLoad;
-import java.util.List;
 import java.util.Collection;
+import java.util.List;
 
 /** The measurements of one event loop. */
 public interface HealthContext extends HostContext {

@@ -31,7 +31,10 @@ final class CatchUpThrottleTest {
 
   private final CatchUpThrottle throttle =
       new CatchUpThrottle(
-          loop, new BackgroundQueue(loop, new LoopLoad(loop, () -> 0, () -> 0)), () -> diskDelayNanos, 64 * MIB);
+          loop,
+          new BackgroundQueue(loop, new LoopLoad(loop, () -> 0, () -> 0)),
+          () -> diskDelayNanos,
+          64 * MIB);
 
   private final ReplicaContext replica =
       Reflection.newProxy(
