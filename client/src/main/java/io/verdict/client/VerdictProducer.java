@@ -550,7 +550,7 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
       call.setRecords(serialized);
       registry.addKeyedCall(call);
       session.credits.reserveCredit(call.shard, serialized);
-      loop.execute(() -> session.driver.admission.addCall(call));
+      loop.execute(() -> session.addCall(call));
       watchdog.watchDeadline(call.deadlineNanos);
     } catch (RefusedException refusal) {
       call.refuseCall(refusal);
@@ -640,13 +640,13 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
             future,
             loop.getMonotonicNanos());
     session.credits.reserveCredit(transaction.id.shard(), flush.records());
-    loop.execute(() -> session.driver.admission.addFlush(flush));
+    loop.execute(() -> session.addFlush(flush));
   }
 
   private void abortLocally(TransactionState transaction, AbortReason reason, String detail) {
     if (transaction.getOutcome() == null) {
       transaction.abortLocally(reason, detail);
-      loop.execute(() -> session.driver.abortTransaction(transaction, reason, detail));
+      loop.execute(() -> session.abortTransaction(transaction, reason, detail));
     }
   }
 

@@ -73,6 +73,8 @@ class LostIntervalTest {
     cluster.startNodes();
     scenario.runFor(Duration.ofSeconds(15));
     scenario.simulation.setInterceptor((source, target, message) -> 0);
+    // Only a new connection reports the runs.
+    scenario.network.resetConnections("application");
 
     clients.assertError(clients.admin.resolveOutcomeAsync(lost), ErrorCode.OUTCOME_LOST);
     assertEveryIntervalStartsShortlyBefore(commitMillis);

@@ -65,6 +65,11 @@ final class ImpairedLoop extends ForwardingLoop<EventLoop> {
   }
 
   @Override
+  public ResettableTimer createTimer(Runnable task) {
+    return new ImpairedResettableTimer(task);
+  }
+
+  @Override
   public void runBeforeFlush(Runnable task) {
     loop.runBeforeFlush(() -> runOrDefer(task));
   }
@@ -125,6 +130,40 @@ final class ImpairedLoop extends ForwardingLoop<EventLoop> {
     }
     if (!delayedOutputs.isEmpty()) {
       loop.schedule(delayedOutputs.element().dueNanos() - nowNanos, this::releaseOutputs);
+    }
+  }
+
+  /** Can be cancelled until the end of the pause in which it was due. */
+  private final class ImpairedResettableTimer implements ResettableTimer {
+    private final ResettableTimer timer;
+    private boolean isCancelled;
+
+    ImpairedResettableTimer(Runnable task) {
+      timer =
+          loop.createTimer(
+              () ->
+                  runOrDefer(
+                      () -> {
+                        if (!isCancelled) {
+                          task.run();
+                        }
+                      }));
+    }
+
+    @Override
+    public long getDueNanos() {
+      return timer.getDueNanos();
+    }
+
+    @Override
+    public void setDueNanos(long timeNanos) {
+      timer.setDueNanos(timeNanos);
+    }
+
+    @Override
+    public void cancel() {
+      isCancelled = true;
+      timer.cancel();
     }
   }
 

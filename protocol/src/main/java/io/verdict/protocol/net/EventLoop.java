@@ -34,6 +34,14 @@ public interface EventLoop extends Clock, Executor {
    */
   Timer scheduleRepeating(long delayNanos, Runnable task);
 
+  /**
+   * Returns a timer for {@code task} that is not yet due, and is cheap to reset. It may be 5 ms
+   * late, but waits for no backlog of timers. It must be called on the loop.
+   */
+  default ResettableTimer createTimer(Runnable task) {
+    return getSharedInstance(TimerTable.class, () -> new TimerTable(this)).addTimer(task);
+  }
+
   /** Runs {@code task} once at the end of this iteration; such a task may add further ones. */
   void runBeforeFlush(Runnable task);
 
@@ -99,5 +107,14 @@ public interface EventLoop extends Clock, Executor {
   /** A scheduled task. */
   interface Timer {
     void cancel();
+  }
+
+  /** Runs its task once for each due time that it reaches. Cancelling it is final. */
+  interface ResettableTimer extends Timer {
+    /** Returns {@code Long.MAX_VALUE} if no due time has been set since the task last started. */
+    long getDueNanos();
+
+    /** Replaces the due time by the monotonic time {@code timeNanos}. */
+    void setDueNanos(long timeNanos);
   }
 }

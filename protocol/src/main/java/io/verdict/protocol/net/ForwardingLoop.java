@@ -32,6 +32,11 @@ public abstract class ForwardingLoop<L extends EventLoop> implements EventLoop {
   }
 
   @Override
+  public ResettableTimer createTimer(Runnable task) {
+    return loop.createTimer(task);
+  }
+
+  @Override
   public void runBeforeFlush(Runnable task) {
     loop.runBeforeFlush(task);
   }

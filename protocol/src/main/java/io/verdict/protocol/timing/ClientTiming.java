@@ -59,6 +59,11 @@ public record ClientTiming(Timing base) {
     return 2 * base.getDurableResponseNanos();
   }
 
+  /** Returns the time over which the producers of a failed broker replace it as their standby. */
+  public long getStandbyReplacementNanos() {
+    return 2 * getGatewayProbeIntervalNanos();
+  }
+
   /** Returns the delay before a producer's next attempt to connect, after some that failed. */
   public long getGatewayAttemptDelayNanos(int attemptCount, boolean hasGateway) {
     long maxNanos = hasGateway ? getGatewayProbeIntervalNanos() : base.getRoundTripNanos();

@@ -31,11 +31,14 @@ import org.jspecify.annotations.Nullable;
 public final class ProducerSession implements GatewayClient.Listener {
   static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** Finds the transactions that have begun without a flush, of which the loop hears nothing. */
+  private static final long IDLE_TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final long NEVER = Long.MAX_VALUE;
 
   public final TransactionRegistry registry;
   public final ProducerCredits credits;
-  public final TransactionDriver driver;
+  final TransactionDriver driver;
   public final CompletableFuture<Void> closed = new CompletableFuture<>();
 
   /** The application's thread reads it in a close. */
@@ -49,10 +52,15 @@ public final class ProducerSession implements GatewayClient.Listener {
   private final GatewayClient cluster;
   private final int shardCount;
   private final ProducerEpochManager epochManager;
-  private final EventLoop.Timer timer;
+  private final EventLoop.ResettableTimer timer;
   private final CompletableFuture<ProducerSession> opened;
   private boolean hasEpoch;
   private boolean stopped;
+  private long lastTickNanos;
+
+  /** Whether {@link #timer} is due within {@link #TICK_NANOS}. */
+  private boolean isTickScheduled;
+
   private long callsDeadlineNanos = NEVER;
   private long abortsDeadlineNanos = NEVER;
 
@@ -75,10 +83,34 @@ public final class ProducerSession implements GatewayClient.Listener {
         new ProducerEpochManager(
             loop, cluster, config, registry, shardCount, this::receiveOpenResult);
     driver = new TransactionDriver(loop, cluster, encoder, registry, credits, epochManager);
-    timer = loop.scheduleRepeating(TICK_NANOS, this::advanceTime);
+    timer = loop.createTimer(this::advanceTime);
     updateNodeAddresses();
     cluster.setListener(this);
     epochManager.openEpoch();
+    updateTimers();
+  }
+
+  public void addCall(KeyedCommitCall call) {
+    driver.admission.addCall(call);
+    updateTimers();
+  }
+
+  public void addFlush(TransactionDriver.Flush flush) {
+    driver.admission.addFlush(flush);
+    updateTimers();
+  }
+
+  public void abortTransaction(TransactionState transaction, AbortReason reason, String detail) {
+    driver.abortTransaction(transaction, reason, detail);
+    updateTimers();
+  }
+
+  @Override
+  public boolean hasWork() {
+    return cluster.retries.hasRequests()
+        || driver.hasWork()
+        || !opened.isDone()
+        || callsDeadlineNanos != NEVER;
   }
 
   @Override
@@ -106,6 +138,7 @@ public final class ProducerSession implements GatewayClient.Listener {
     } else if (message instanceof CoordinatorMessage.LogTime logTime) {
       epochManager.receiveLogTime(logTime);
     }
+    updateTickTimer();
   }
 
   @Override
@@ -116,6 +149,8 @@ public final class ProducerSession implements GatewayClient.Listener {
   @Override
   public void onGatewayProbe() {
     cluster.reportCalls(registry.statistics);
+    // It must see a lapse of the evidence that is shorter than an idle tick.
+    epochManager.advanceTime(loop.getMonotonicNanos());
   }
 
   @Override
@@ -123,6 +158,7 @@ public final class ProducerSession implements GatewayClient.Listener {
     credits.applyGrants(status);
     driver.admission.scheduleDrain();
     reportQuorums();
+    epochManager.advanceTime(loop.getMonotonicNanos());
   }
 
   @Override
@@ -143,6 +179,7 @@ public final class ProducerSession implements GatewayClient.Listener {
       }
     }
     advanceClose();
+    updateTimers();
   }
 
   boolean hasAllQuorums() {
@@ -165,10 +202,28 @@ public final class ProducerSession implements GatewayClient.Listener {
 
   private void advanceTime() {
     long nowNanos = loop.getMonotonicNanos();
+    lastTickNanos = nowNanos;
+    isTickScheduled = false;
     reportQuorums();
     epochManager.advanceTime(nowNanos);
     driver.advanceTime(nowNanos);
     advanceClose();
+    updateTimers();
+  }
+
+  private void updateTimers() {
+    updateTickTimer();
+    cluster.updateTimer();
+  }
+
+  private void updateTickTimer() {
+    if (!hasWork()) {
+      isTickScheduled = false;
+      timer.setDueNanos(lastTickNanos + IDLE_TICK_NANOS);
+    } else if (!isTickScheduled) {
+      isTickScheduled = true;
+      timer.setDueNanos(Math.min(timer.getDueNanos(), loop.getMonotonicNanos() + TICK_NANOS));
+    }
   }
 
   private void updateNodeAddresses() {

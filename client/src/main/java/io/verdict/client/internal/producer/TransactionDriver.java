@@ -47,7 +47,7 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
   private final OffsetSender offsetSender;
   final DecisionSender decisions;
   private final ProducerCredits credits;
-  public final AdmissionQueue admission;
+  final AdmissionQueue admission;
   final ClosedKeyReporter closedKeys;
   final PositionLocator positions;
 
@@ -213,6 +213,11 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
     processFlushes();
     retryCalls();
     admission.drainEntries();
+  }
+
+  /** Returns whether {@link #advanceTime} has anything to do apart from closing connections. */
+  boolean hasWork() {
+    return !registry.isEmpty() || !waitingFlushes.isEmpty() || credits.hasOverloadedAccount();
   }
 
   void retryCalls() {

@@ -181,6 +181,10 @@ final class TransactionRegistry {
     return !transactions.isEmpty();
   }
 
+  synchronized boolean isEmpty() {
+    return calls.isEmpty() && transactions.isEmpty();
+  }
+
   /** Ends every call with what is known now. */
   public void closeCalls() {
     for (CommitCall call : getCallsDueBy(Long.MAX_VALUE)) {

@@ -50,6 +50,10 @@ public final class GatewayClient implements GatewayPool.Owner {
   private static final int MIN_BACKLOG_BYTES = 256 << 10;
 
   private static final int SLOW_UPLINK_FACTOR = 32;
+
+  /** Each response lowers the silence timeout by this fraction, so eleven undo one doubling. */
+  private static final int SILENCE_TIMEOUT_DECAY_DIVISOR = 16;
+
   private static final long NEVER_CONFIRMED = Long.MIN_VALUE / 2;
 
   /** Receives the events of the cluster. */
@@ -66,6 +70,11 @@ public final class GatewayClient implements GatewayPool.Owner {
     default void onGatewayProbe() {}
 
     default void onResponse(Message message) {}
+
+    /** Returns false only if no request will start without a call of {@link #updateTimer}. */
+    default boolean hasWork() {
+      return true;
+    }
   }
 
   /** Resends all of the producer's requests. */
@@ -85,7 +94,7 @@ public final class GatewayClient implements GatewayPool.Owner {
 
   private final MetadataFollower follower;
   private final GatewayPool pool;
-  private final EventLoop.Timer timer;
+  private final EventLoop.ResettableTimer timer;
   private Listener listener;
   private @Nullable ClusterDescription description;
 
@@ -100,6 +109,17 @@ public final class GatewayClient implements GatewayPool.Owner {
   private long lastProbeNanos;
   private long nextComparisonNanos;
   private long nextLeaderProbeNanos;
+
+  /**
+   * The silence after which a waiting producer probes its gateways, if that exceeds the interval of
+   * the checks. Each such probe doubles it, up to the time of a first resend. A producer with few
+   * calls would otherwise send dozens of packets for each call to a slow cluster, and thousands of
+   * them would keep it slow.
+   */
+  private long silenceTimeoutNanos;
+
+  /** Whether {@link #timer} is due within the interval of the checks. */
+  private boolean isCheckScheduled;
 
   public GatewayClient(EventLoop loop, ClientConfig config, Listener listener) {
     this.loop = loop;
@@ -117,8 +137,9 @@ public final class GatewayClient implements GatewayPool.Owner {
     pool =
         new GatewayPool(
             runWitness, config.getBootstrapAddresses(), config.getString("client.rack"), this);
-    timer = loop.scheduleRepeating(getTiming().getGatewayCheckNanos(), this::checkGateways);
+    timer = loop.createTimer(this::checkGateways);
     pool.checkGateways();
+    updateTimer();
   }
 
   public void setListener(Listener newListener) {
@@ -293,7 +314,12 @@ public final class GatewayClient implements GatewayPool.Owner {
    * only wait behind them, and a change of gateway resends them anyway.
    */
   public boolean hasWritesInTransit() {
-    return unacknowledgedBytes > MIN_BACKLOG_BYTES && pool.getBypassConnection() != null;
+    return hasWriteBacklog() && pool.getBypassConnection() != null;
+  }
+
+  @Override
+  public boolean hasWriteBacklog() {
+    return unacknowledgedBytes > MIN_BACKLOG_BYTES;
   }
 
   public void addUnacknowledgedBytes(long byteCount) {
@@ -335,6 +361,7 @@ public final class GatewayClient implements GatewayPool.Owner {
     } else if (message instanceof Description response) {
       setDescription(response.description());
     } else {
+      silenceTimeoutNanos -= silenceTimeoutNanos / SILENCE_TIMEOUT_DECAY_DIVISOR;
       listener.onResponse(message);
     }
   }
@@ -402,7 +429,28 @@ public final class GatewayClient implements GatewayPool.Owner {
     listener.onGatewayStatus(status);
   }
 
+  /** An idle producer's next check is at its next routine probe. */
+  @Override
+  public void updateTimer() {
+    ClientTiming timing = getTiming();
+    long idleDelayNanos =
+        retries.hasRequests() || listener.hasWork() || pool.needsChecks()
+            ? -1
+            : Math.min(
+                timing.getLeaseRenewalNanos() - getLeaseAgeNanos(),
+                lastProbeNanos + timing.getGatewayProbeIntervalNanos() - loop.getActiveNanos());
+    if (idleDelayNanos >= 0) {
+      isCheckScheduled = false;
+      timer.setDueNanos(loop.getMonotonicNanos() + idleDelayNanos + 1);
+    } else if (!isCheckScheduled) {
+      isCheckScheduled = true;
+      timer.setDueNanos(
+          Math.min(timer.getDueNanos(), loop.getMonotonicNanos() + timing.getGatewayCheckNanos()));
+    }
+  }
+
   private void checkGateways() {
+    isCheckScheduled = false;
     if (retries.hasRequests()
         && retries.getLongestResponseNanos() > getTiming().getMaxUnqueuedCommitNanos()) {
       pool.postponeRotation();
@@ -412,6 +460,7 @@ public final class GatewayClient implements GatewayPool.Owner {
     if (gateway != null) {
       probeGatewaysIfDue(gateway);
     }
+    updateTimer();
   }
 
   /** The standby can win only against a slow answer, so a routine probe omits it. */
@@ -421,12 +470,15 @@ public final class GatewayClient implements GatewayPool.Owner {
     long probeAgeNanos = nowNanos - lastProbeNanos;
     long roundTripNanos = timing.base().getRoundTripNanos();
     long leaseAgeNanos = getLeaseAgeNanos();
+    long minSilenceNanos = Math.max(silenceTimeoutNanos, timing.getGatewayCheckNanos());
+    boolean isSilent =
+        Math.min(retries.getOldestWaitNanos(), nowNanos - gateway.getLastReceiveNanos())
+            >= minSilenceNanos;
     boolean isSuspected =
-        (probeAgeNanos >= roundTripNanos
+        isSilent
+            || (probeAgeNanos >= roundTripNanos
                 && (pool.hasUnansweredProbe()
-                    || leaseAgeNanos > timing.getLeaseRenewalNanos() + roundTripNanos))
-            || Math.min(retries.getOldestWaitNanos(), nowNanos - gateway.getLastReceiveNanos())
-                >= timing.getGatewayCheckNanos();
+                    || leaseAgeNanos > timing.getLeaseRenewalNanos() + roundTripNanos));
     boolean isDue =
         probeAgeNanos
             >= (leaseAgeNanos > timing.getLeaseRenewalNanos()
@@ -434,7 +486,9 @@ public final class GatewayClient implements GatewayPool.Owner {
                 : timing.getGatewayProbeIntervalNanos());
     if (isSuspected || (isDue && nowNanos >= nextComparisonNanos)) {
       nextComparisonNanos = nowNanos + timing.getStandbyProbeIntervalNanos();
-      pool.comparePaths(PathComparisons.GATEWAY, getBacklogNanos());
+      if (pool.comparePaths(PathComparisons.GATEWAY, getBacklogNanos()) && isSilent) {
+        silenceTimeoutNanos = Math.min(2 * minSilenceNanos, timing.getMinResendNanos());
+      }
     } else if (isDue) {
       pool.probeActiveGateway();
     } else {

@@ -51,6 +51,7 @@ final class GatewayPool {
   private static final long MIN_REMOTE_LIFETIME_NANOS = SECONDS.toNanos(5);
 
   private static final long NO_PROBE = Long.MAX_VALUE;
+  private static final long NOT_NEEDED = Long.MAX_VALUE;
 
   /** What the pool needs from, and reports to, its owner. */
   interface Owner {
@@ -60,6 +61,9 @@ final class GatewayPool {
 
     boolean isBrokerExcluded(BrokerMetadata broker);
 
+    /** Returns whether pings may need the standby to pass the unacknowledged writes. */
+    boolean hasWriteBacklog();
+
     /** As {@link io.verdict.protocol.cluster.MetadataFollower#startSubscription}. */
     long startSubscription(boolean hasOtherSource);
 
@@ -68,6 +72,9 @@ final class GatewayPool {
 
     /** Called when another gateway has become active, so that any request may have been lost. */
     void onGatewayChange();
+
+    /** Called after each message and each close, which may change {@link #needsChecks}. */
+    void updateTimer();
   }
 
   private final EventLoop loop;
@@ -87,6 +94,10 @@ final class GatewayPool {
   private int attemptCount;
 
   private long lastAttemptNanos;
+
+  /** The active time from which the pool has needed a standby, or {@link #NOT_NEEDED}. */
+  private long standbyNeedNanos = Long.MIN_VALUE;
+
   private int nextFallbackIndex;
   private boolean isPoolClosed;
 
@@ -130,20 +141,23 @@ final class GatewayPool {
    * PathComparisons#GATEWAY} those themselves. The standby takes over if it is clearly faster.
    *
    * @param transferNanos how long the data ahead of the active gateway's probe may take
+   * @return false if it sent nothing, because an earlier comparison has not ended
    */
-  void comparePaths(int groupId, long transferNanos) {
+  boolean comparePaths(int groupId, long transferNanos) {
     long requestNanos = loop.getMonotonicNanos();
-    if (active != null && comparisons.startComparison(groupId, requestNanos, transferNanos)) {
-      Message probe =
-          groupId == PathComparisons.GATEWAY
-              ? new ProbeGateway(requestNanos)
-              : new Forward(
-                  groupId, MessageCodec.INSTANCE.encode(new ProbeLeader(groupId, requestNanos)));
-      active.connection.send(probe);
-      if (standby != null) {
-        standby.connection.send(probe);
-      }
+    if (active == null || !comparisons.startComparison(groupId, requestNanos, transferNanos)) {
+      return false;
     }
+    Message probe =
+        groupId == PathComparisons.GATEWAY
+            ? new ProbeGateway(requestNanos)
+            : new Forward(
+                groupId, MessageCodec.INSTANCE.encode(new ProbeLeader(groupId, requestNanos)));
+    active.connection.send(probe);
+    if (standby != null) {
+      standby.connection.send(probe);
+    }
+    return true;
   }
 
   /** Requires an active gateway. */
@@ -166,6 +180,16 @@ final class GatewayPool {
               active.expiryNanos,
               loop.getActiveNanos() + getTiming().getGatewayProbeIntervalNanos());
     }
+  }
+
+  /** Returns false while only the end of a lifetime could make {@link #checkGateways} act. */
+  boolean needsChecks() {
+    return active == null
+        || hasUnansweredProbe()
+        || comparisons.hasComparisons()
+        || !attempts.isEmpty()
+        || !active.isPreferred()
+        || needsStandby();
   }
 
   /** Replaces the gateways that are slow, silent or out of service. */
@@ -232,9 +256,11 @@ final class GatewayPool {
   /** A silent server gets a competing attempt, and failures delay attempts only gradually. */
   private void startAttemptIfDue() {
     if (!needsStandby()) {
+      standbyNeedNanos = NOT_NEEDED;
       attemptCount = 0;
       return;
     }
+    standbyNeedNanos = Math.min(standbyNeedNanos, loop.getActiveNanos());
     long delayNanos =
         attempts.isEmpty()
             ? getTiming().getGatewayAttemptDelayNanos(attemptCount, active != null)
@@ -248,6 +274,9 @@ final class GatewayPool {
             && active.showsQuorums
             && !comparisons.isGatewaySilent()
             && owner.getMetadata().getVersion() > 0;
+    if (isServed && canPostponeStandby(requireNonNull(active))) {
+      return;
+    }
     BrokerMetadata broker = drawBroker();
     if (broker != null && (isServed || attemptCount % 2 == 0)) {
       startAttempt(broker.address(), drawLifetimeNanos(broker));
@@ -257,6 +286,16 @@ final class GatewayPool {
       standby.closeLink();
       standby = null;
     }
+  }
+
+  /** Thousands of producers lose a broker at once, so their random client ids spread them out. */
+  private boolean canPostponeStandby(Link gateway) {
+    ClientTiming timing = getTiming();
+    long delayNanos = Math.floorMod(gateway.clientId, timing.getStandbyReplacementNanos());
+    return loop.getActiveNanos() < standbyNeedNanos + delayNanos
+        && gateway.isPreferred()
+        && !owner.hasWriteBacklog()
+        && comparisons.getGatewayWaitNanos() < timing.base().getRoundTripNanos();
   }
 
   private long drawLifetimeNanos(BrokerMetadata broker) {
@@ -406,6 +445,7 @@ final class GatewayPool {
       } catch (MalformedDataException exception) {
         failLink(exception.toString());
       }
+      owner.updateTimer();
     }
 
     @Override
@@ -413,6 +453,7 @@ final class GatewayPool {
       if (!isClosed) {
         failLink(detail);
         startAttemptIfDue();
+        owner.updateTimer();
       }
     }
 

@@ -1,6 +1,7 @@
 package io.verdict.client.internal.routing;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.verdict.protocol.log.GroupIds;
@@ -34,7 +35,14 @@ public final class LeaderConnections {
   /** The connections outlast a lower write rate for this long. */
   private static final long MAX_SURPLUS_NANOS = SECONDS.toNanos(60);
 
+  /** With more writes, they share their packets on a saturated event loop. */
+  private static final long MAX_NANOS_PER_BATCHED_WRITE = MILLISECONDS.toNanos(2);
+
+  private static final long BATCHED_SURPLUS_NANOS = MILLISECONDS.toNanos(250);
+
   private final EventLoop loop;
+  private final LoopSaturation saturation;
+  private final int saturationClassIndex;
   private final GatewayClient view;
   private final long maxConnectionCount;
   private final Consumer<Connection> onConnectionLost;
@@ -47,6 +55,9 @@ public final class LeaderConnections {
   /** The time up to which the writes so far have kept the rate that justifies the connections. */
   private long justifiedUntilNanos = Long.MIN_VALUE;
 
+  /** The same for the rate at which writes share packets. */
+  private long batchedUntilNanos = Long.MIN_VALUE;
+
   private boolean opensConnections;
 
   public LeaderConnections(
@@ -58,6 +69,8 @@ public final class LeaderConnections {
     this.view = view;
     this.maxConnectionCount = maxConnectionCount;
     this.onConnectionLost = onConnectionLost;
+    saturation = loop.getSharedInstance(LoopSaturation.class, () -> new LoopSaturation(loop));
+    saturationClassIndex = saturation.addProducer();
   }
 
   /** Returns a working connection to a partition's leader, or null after starting to open one. */
@@ -69,6 +82,11 @@ public final class LeaderConnections {
       return null;
     }
     recordWrite(linkCount, nowNanos);
+    // The gateway takes all writes of a transaction in one packet, which saves a third of the CPU.
+    if (saturation.isSelected(saturationClassIndex, nowNanos)
+        && batchedUntilNanos - nowNanos < BATCHED_SURPLUS_NANOS) {
+      return null;
+    }
     long key = getLinkKey(partition);
     Link link = links.get(key);
     if (link != null && link.isUsable) {
@@ -139,6 +157,10 @@ public final class LeaderConnections {
   }
 
   private void recordWrite(long linkCount, long nowNanos) {
+    batchedUntilNanos =
+        Math.min(
+            Math.max(batchedUntilNanos, nowNanos) + MAX_NANOS_PER_BATCHED_WRITE / linkCount,
+            nowNanos + 2 * BATCHED_SURPLUS_NANOS);
     if (nowNanos > justifiedUntilNanos) {
       justifiedUntilNanos = nowNanos;
       opensConnections = false;

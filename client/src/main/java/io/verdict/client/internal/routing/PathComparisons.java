@@ -69,6 +69,10 @@ final class PathComparisons {
     }
   }
 
+  boolean hasComparisons() {
+    return !comparisonsByGroupId.isEmpty();
+  }
+
   boolean isStandbyFaster() {
     return !comparisonsByGroupId.isEmpty()
         && comparisonsByGroupId.values().stream().anyMatch(this::isWonByStandby);
