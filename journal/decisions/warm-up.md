@@ -72,5 +72,16 @@ One call in a hundred aborts, and one repeats a key. The faults come first, beca
 
 So it shortens a broker's failover, and does not measurably change the others. With half a core per node, the faults halve the scratch commits, which did not show in the cold start.
 
-**Wrong guess:** that the storm's onset would gain. Under jitter the nodes discard no compiled code; only the load's JVMs did.
+**Wrong guess:** that this small cluster would show a gain at the onset of jitter. In a traced run with three pauses, the nodes discarded almost no compiled code, whereas the load's JVMs did.
 What remains of a first failover is the clients' cold code, and the compilers of a cluster that has run for less than a minute.
+
+**At full size** the gain is larger. 5 controllers and 60 brokers ran `workloads/failures-onset` for 60 s on an idle machine of 32 cores, in three alternating runs.
+
+| | Without faults in the warm-up (9c26ec6e) | With them (ba9c8e92) |
+|---|---|---|
+| p99 | 1,096; 1,513; 1,356 | 839, 816, 809 |
+| p99.9 | 1,448; 1,855; 1,748 | 1,068; 1,036; 1,071 |
+| Refusals | 41,426; 194; 1,165 | none |
+| Partition leader changes | 167, 267, 199 | 67, 75, 67 |
+
+The start took equally long. The fewer leader changes suggest that cold brokers had been demoted, which the small cluster did not show.

@@ -91,3 +91,46 @@ With all nodes on the same cores, one return each had 342 and 264 ms, so most of
   In `BrokerFailoverTest`, the bystander's delivery fell from 6 hops to at most 4.
 - **A producer that lost both gateways could draw its silent standby again,** and then needed 1.17 to 1.46 s in `PartitionLeadershipTest`. It now skips that broker, and the test's bound of 1 s holds.
   A draw of another failed broker or controller can still cost 0.2 to 0.4 s each.
+
+## What is left in release 0.5
+
+**The protocol.** `StormModel` at size `large`, with the storm's jitter and without its fsync stalls, in one seed. The percentiles count one event per 10 s, and the calm p50 and p99 are 331 and 395 ms.
+
+| Event | p99 | p99.9 | Longest |
+|---|---|---|---|
+| The onset of the jitter | 378 | 406 | 508 |
+| A killed broker, three times | 398 | 624 | 859 |
+| A paused broker, three times | 404 | 722 | 1,065 |
+| A paused shard leader, three times | 546 | 629 | 715 |
+
+So the onset costs the protocol nothing, and whatever it costs on real processes is CPU time. A broker's failure alone does not reach the p99.
+
+**The fsync stalls do** (*computed*). Each disk stalls 6% of the time, so two of a cell's three do for 1% of it. That delays 3% of the checkouts directly, and the slowest 1% by over 127 ms.
+Among 20 cells, one is stalled a fifth of the time, and its open transactions hold back most partitions. That gives a p99 of about 575 ms from a p50 of 380; the real runs have 540 to 600 ms between their failures.
+Aborting those transactions would make their own retries take about 735 ms, and releasing every bystander at no cost would gain only about 50 ms.
+
+**The typical checkout** has no avoidable wait in its timeline: seven hops, and a fetch of 78 ms. A stock consumer has one fetch per broker in flight, so the last of three records waits 45 ms for the next one.
+Votes from the followers, or pushes from a shard's followers, would each save one hop of 37 ms and triple those messages. They were not built.
+Nor was a timer for the exact end of a broker's suspicion time, which would save about 30 ms of a pause's detection.
+
+### The handover
+
+The model answers the last of 12,000 pending calls 62 ms after a stall of 3 s, with one repeated vote per write and no other extra message. On real processes the time is CPU time.
+3 controllers, 3 brokers and the load shared five cores at 8,000/s, and used about three before the stall. For 0.6 to 1.5 s after it they used all five: 2.5 in event loops, 1.2 in compilers and 0.3 in collections.
+No method dominated the samples of that period. Two scans dominated the stall itself:
+
+| Scan | Share of the samples in the stall | Change |
+|---|---|---|
+| A producer read all its pending requests twice every 5 ms, because some timeout was always due | 61% of the load | One pass, and timeouts wait 0.25 ms per pending request, at most 100 ms. Backoffs end on time |
+| A broker looked up the transaction of every undecided vote every 100 ms | 17% of a broker | Once a second; the lookup only finds a replaced state |
+
+Three alternating runs with three handovers each. Every check passed. The first row measures only the first change, and the second row the other.
+
+| | Before | After |
+|---|---|---|
+| Cores of the load's loops in the stall, against 0.5 before it | 0.91, 0.87, 0.79 | 0.65, 0.58, 0.58 |
+| Cores of the brokers' loops in the stall | 0.94, 0.92, 0.90 | 0.89, 0.91, 0.83 |
+| The last answer after the worst handover's stall, ms | 1,261; 1,057; 1,442 | 1,003; 693; 1,344 |
+| The last new leader, ms | 334, 246, 291 | 229, 304, 267 |
+
+**The target of 0.5 s after the new leaders is met in only one of the three runs,** and the last answer's gain is within the runs' variation. The backlog's answers, markers and fetches need the spare cores for that long, while new checkouts and the compilers compete for them.
