@@ -36,17 +36,6 @@ public interface Connection {
   /** Returns {@link Clock#getActiveNanos} at the time when bytes last arrived. */
   long getLastReceiveNanos();
 
-  /**
-   * Lets the event loop read this connection only at its ticks, until those end. Returns whether it
-   * does. That saves the wake-ups for messages that would wait for a tick anyway.
-   */
-  default boolean deferInput() {
-    return false;
-  }
-
-  /** Ends {@link #deferInput}, and ignores its next {@code ignoredCallCount} calls. */
-  default void resumeInput(int ignoredCallCount) {}
-
   /** Writes the buffered messages and closes; {@link ConnectionHandler#onClose} follows later. */
   void close();
 }

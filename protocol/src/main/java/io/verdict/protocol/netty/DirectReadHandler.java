@@ -4,20 +4,18 @@ import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
-import io.netty.channel.IoOps;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoEvent;
 import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import java.util.IdentityHashMap;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a connection read its epoll socket without the channel's pipeline and allocator. With
  * thousands of connections, each of their objects is a cache miss. The channel still handles every
- * other event. A connection can also move its input to {@link DeferredInput}.
+ * other event.
  */
 final class DirectReadHandler implements IoHandler {
   /** Reads a socket that has input. */
@@ -27,27 +25,23 @@ final class DirectReadHandler implements IoHandler {
   }
 
   private final IoHandler delegate;
-  private final DeferredInput deferredInput;
   private final IdentityHashMap<FileDescriptor, Handle> handlesBySocket = new IdentityHashMap<>();
 
-  DirectReadHandler(IoHandler delegate, DeferredInput deferredInput) {
+  DirectReadHandler(IoHandler delegate) {
     this.delegate = delegate;
-    this.deferredInput = deferredInput;
   }
 
-  /** Returns null unless the channel of {@code socket} is registered with this handler. */
-  @Nullable Handle findHandle(FileDescriptor socket) {
-    return handlesBySocket.get(socket);
+  /** Has no effect unless the channel of {@code socket} is registered with this handler. */
+  void setReader(FileDescriptor socket, SocketReader reader) {
+    Handle handle = handlesBySocket.get(socket);
+    if (handle != null) {
+      handle.reader = reader;
+    }
   }
 
   @Override
   public IoRegistration register(IoHandle handle) throws Exception {
-    if (!(handle instanceof EpollIoHandle channelHandle)) {
-      return delegate.register(handle);
-    }
-    Handle wrapper = new Handle(channelHandle);
-    wrapper.registration = delegate.register(wrapper);
-    return wrapper;
+    return delegate.register(handle instanceof EpollIoHandle epoll ? new Handle(epoll) : handle);
   }
 
   @Override
@@ -57,10 +51,7 @@ final class DirectReadHandler implements IoHandler {
 
   @Override
   public int run(IoHandlerContext context) {
-    int eventCount = delegate.run(context);
-    // As all input, this precedes the timers, which could otherwise take a pause for silence.
-    deferredInput.readIfDue();
-    return eventCount;
+    return delegate.run(context);
   }
 
   @Override
@@ -71,7 +62,6 @@ final class DirectReadHandler implements IoHandler {
   @Override
   public void destroy() {
     delegate.destroy();
-    deferredInput.close();
   }
 
   @Override
@@ -84,86 +74,19 @@ final class DirectReadHandler implements IoHandler {
     return delegate.isCompatible(handleType);
   }
 
-  /** Stands between a channel and its registration, in both directions. */
-  final class Handle implements EpollIoHandle, IoRegistration, DeferredInput.Source {
+  private final class Handle implements EpollIoHandle {
     private final EpollIoHandle channelHandle;
-    private @Nullable IoRegistration registration;
     private @Nullable SocketReader reader;
-
-    /** The events that the channel has asked for. */
-    private EpollIoOps channelOps = EpollIoOps.NONE;
-
-    private boolean isInputMasked;
 
     Handle(EpollIoHandle channelHandle) {
       this.channelHandle = channelHandle;
     }
 
-    void setReader(SocketReader newReader) {
-      reader = newReader;
-    }
-
-    /** Returns whether the input is now deferred. */
-    boolean deferInput() {
-      return isInputMasked
-          || (isValid()
-              && channelOps.contains(EpollIoOps.EPOLLIN)
-              && deferredInput.addSource(this));
-    }
-
-    void resumeInput() {
-      if (isInputMasked) {
-        deferredInput.removeSource(this);
-      }
-    }
-
     @Override
-    public void setInputMasked(boolean isMasked) {
-      isInputMasked = isMasked;
-      if (isValid()) {
-        submit(channelOps);
-      }
-    }
-
-    @Override
-    public long submit(IoOps ops) {
-      channelOps = (EpollIoOps) ops;
-      if (!channelOps.contains(EpollIoOps.EPOLLIN)) {
-        resumeInput();
-      }
-      return getRegistration().submit(isInputMasked ? channelOps.without(EpollIoOps.EPOLLIN) : ops);
-    }
-
-    @Override
-    @SuppressWarnings("TypeParameterUnusedInFormals") // Netty declares it so.
-    public <T> T attachment() {
-      return getRegistration().attachment();
-    }
-
-    @Override
-    public boolean isValid() {
-      return getRegistration().isValid();
-    }
-
-    @Override
-    public boolean cancel() {
-      return getRegistration().cancel();
-    }
-
-    private IoRegistration getRegistration() {
-      return Objects.requireNonNull(registration);
-    }
-
-    @Override
-    public void handle(IoRegistration unused, IoEvent event) {
-      handleInput(event);
-    }
-
-    @Override
-    public void handleInput(IoEvent event) {
+    public void handle(IoRegistration registration, IoEvent event) {
       boolean isOnlyReadable = ((EpollIoEvent) event).ops().value() == EpollIoOps.EPOLLIN.value();
       if (reader == null || !isOnlyReadable || !reader.tryReadSocket()) {
-        channelHandle.handle(this, event);
+        channelHandle.handle(registration, event);
       }
     }
 
@@ -180,7 +103,6 @@ final class DirectReadHandler implements IoHandler {
 
     @Override
     public void unregistered() {
-      resumeInput();
       handlesBySocket.remove(fd());
       channelHandle.unregistered();
     }

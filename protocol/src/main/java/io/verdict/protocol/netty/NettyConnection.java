@@ -60,11 +60,6 @@ final class NettyConnection extends ByteToMessageDecoder
   /** Not null if reads and writes may bypass the pipeline, because it has no other handler. */
   private @Nullable Socket socket;
 
-  /** Null if the input must not be deferred. */
-  private DirectReadHandler.@Nullable Handle deferrableHandle;
-
-  private int ignoredDeferralCount;
-
   /** False only if the channel's outbound buffer is known to be empty. */
   private boolean mayHaveQueuedBytes = true;
 
@@ -203,23 +198,6 @@ final class NettyConnection extends ByteToMessageDecoder
   @Override
   public long getLastReceiveNanos() {
     return lastReceiveNanos;
-  }
-
-  @Override
-  public boolean deferInput() {
-    if (ignoredDeferralCount > 0) {
-      ignoredDeferralCount--;
-      return false;
-    }
-    return deferrableHandle != null && !closed && deferrableHandle.deferInput();
-  }
-
-  @Override
-  public void resumeInput(int ignoredCallCount) {
-    ignoredDeferralCount = ignoredCallCount;
-    if (deferrableHandle != null) {
-      deferrableHandle.resumeInput();
-    }
   }
 
   @Override
@@ -523,12 +501,9 @@ final class NettyConnection extends ByteToMessageDecoder
       reencodeQueuedMessages();
     }
     socket = SocketTransport.findPlainSocket(requireNonNull(channel), this);
-    DirectReadHandler.Handle handle = loop.findHandle(channel);
-    if (handle != null && socket != null) {
-      handle.setReader(this);
+    if (socket != null) {
+      loop.setSocketReader(socket, this);
     }
-    // An injected delay starts at the read, so the write would wait for a second tick.
-    deferrableHandle = loop.network.hasChannelInterceptor() ? null : handle;
     loop.addFlushTask(flushTask);
     handler.onOpen(this);
   }

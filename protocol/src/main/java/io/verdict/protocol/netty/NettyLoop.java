@@ -5,10 +5,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.Channel;
-import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ManualIoEventLoop;
-import io.netty.channel.unix.UnixChannel;
+import io.netty.channel.unix.Socket;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
@@ -62,7 +61,6 @@ public final class NettyLoop implements EventLoop {
   private final byte[] decodeBuffer = new byte[DECODE_BUFFER_BYTES];
   private final Thread thread;
   private final LoopPacer pacer;
-  private final DeferredInput deferredInput;
   private final ActiveClock activeClock = new ActiveClock(getMonotonicNanos());
   private final Map<Class<?>, Object> sharedInstances = new HashMap<>();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -89,12 +87,10 @@ public final class NettyLoop implements EventLoop {
     this.pacer = pacer;
     this.thread = new FastThreadLocalThread(this::runLoop, threadName);
     this.thread.setDaemon(true);
-    this.deferredInput = new DeferredInput(this, this::createIoHandler);
     IoHandlerFactory handlerFactory =
         executor -> {
           ioHandler =
-              new DirectReadHandler(
-                  SocketTransport.createIoHandlerFactory().newHandler(executor), deferredInput);
+              new DirectReadHandler(SocketTransport.createIoHandlerFactory().newHandler(executor));
           return ioHandler;
         };
     this.ioLoop =
@@ -148,9 +144,6 @@ public final class NettyLoop implements EventLoop {
   public long getTickDelayNanos() {
     if (pacer.getTickNanos() == 0) {
       return 0;
-    }
-    if (deferredInput.isReading()) {
-      return 1;
     }
     Instant now = Instant.now().plusMillis(network.getWallClockOffsetMillis());
     return pacer.getTickDelayNanos(TimeUnit.SECONDS.toNanos(now.getEpochSecond()) + now.getNano());
@@ -288,15 +281,8 @@ public final class NettyLoop implements EventLoop {
     return byteCount <= decodeBuffer.length ? decodeBuffer : new byte[byteCount];
   }
 
-  /** Returns null unless {@code channel} is an epoll channel of this loop. */
-  DirectReadHandler.@Nullable Handle findHandle(Channel channel) {
-    return channel instanceof UnixChannel unixChannel
-        ? requireNonNull(ioHandler).findHandle(unixChannel.fd())
-        : null;
-  }
-
-  private IoHandler createIoHandler() {
-    return SocketTransport.createIoHandlerFactory().newHandler(ioLoop);
+  void setSocketReader(Socket socket, DirectReadHandler.SocketReader reader) {
+    requireNonNull(ioHandler).setReader(socket, reader);
   }
 
   /** Requires the epoll transport. */
@@ -367,8 +353,7 @@ public final class NettyLoop implements EventLoop {
     activeClock.recordTick(startNanos);
     receivedMessageCount = 0;
     recentNanos = UNREAD_NANOS;
-    int ioEventCount =
-        ioLoop.run(deferredInput.limitTimeoutNanos(startNanos, ActiveClock.TICK_INTERVAL_NANOS));
+    int ioEventCount = ioLoop.run(ActiveClock.TICK_INTERVAL_NANOS);
     runDueTimers();
     int taskCount = runTasksAndFlush();
 

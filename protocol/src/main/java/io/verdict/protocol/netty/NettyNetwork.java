@@ -73,7 +73,7 @@ public final class NettyNetwork implements Network {
   private volatile Consumer<NodeIdentity> foreignNodeListener = node -> {};
   private volatile KafkaChannelHandler kafkaHandler = (channel, loopIndex, loop) -> channel.close();
 
-  private volatile @Nullable ChannelInterceptor interceptor;
+  private volatile ChannelInterceptor interceptor = (channel, remoteNode, loop) -> {};
   private volatile long wallClockOffsetMillis;
   private volatile @Nullable Supplier<PacketCounts> packetCounter;
 
@@ -259,14 +259,7 @@ public final class NettyNetwork implements Network {
   }
 
   void interceptChannel(Channel channel, @Nullable NodeIdentity remoteNode, NettyLoop loop) {
-    ChannelInterceptor current = interceptor;
-    if (current != null) {
-      current.interceptChannel(channel, remoteNode, loop);
-    }
-  }
-
-  boolean hasChannelInterceptor() {
-    return interceptor != null;
+    interceptor.interceptChannel(channel, remoteNode, loop);
   }
 
   void acceptKafkaChannel(Channel channel, NettyLoop loop) {

@@ -27,9 +27,6 @@ final class TickQueue {
 
   private static final int WRITE_OVERHEAD_BYTES = 256;
 
-  /** A producer whose flushes or large writes are at most this far apart is always read at once. */
-  private static final int UNDEFERRED_WRITE_COUNT = 8;
-
   private final EventLoop loop;
   private final BiConsumer<Connection, Message> handler;
   private final Consumer<List<Write>> prefetcher;
@@ -59,22 +56,12 @@ final class TickQueue {
     if (write == null) {
       return false;
     }
-    boolean isSmall = write.batch().length <= MAX_COUNTED_BYTES;
-    // A flush must not wait for a tick, and large writes could fill the socket's buffer before it.
-    if (message instanceof Write || !isSmall) {
-      connection.resumeInput(UNDEFERRED_WRITE_COUNT);
-    }
     // Each flush would wait for a tick of its own, so it waits only to keep its producer's order.
     if (message instanceof Write && !connections.contains(connection)) {
       return false;
     }
-    // One producer may be waiting for each answer, and then a tick would merge nothing. Deferred
-    // input makes a producer's concurrent transactions consecutive too.
-    boolean isConcurrent =
-        connection.deferInput()
-            && !writes.isEmpty()
-            && !writes.get(writes.size() - 1).transactionId().equals(write.transactionId());
-    if (isSmall && (isConcurrent || !connection.equals(previousConnection))) {
+    // One producer may be waiting for each answer, and then a tick would merge nothing.
+    if (!connection.equals(previousConnection) && write.batch().length <= MAX_COUNTED_BYTES) {
       previousConnection = connection;
       loop.recordArrival();
     }
