@@ -1,6 +1,5 @@
 package io.verdict.protocol.net;
 
-import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -89,7 +88,7 @@ public interface EventLoop extends Clock, Executor {
 
   /** Returns the CPU time that this loop has used. It must be called on the loop. */
   default long getCpuNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    return ThreadClock.getCpuNanos();
   }
 
   /** Returns the counters of all of this host's connections, where the platform has them. */
