@@ -9,6 +9,7 @@ import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.message.GatewayMessage.CreditGrant;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -239,6 +240,107 @@ class CongestionTest extends SimulatedClientFixture {
         .hasSize(WARM_UP_STEP_COUNT + MEASURED_STEP_COUNT + calls.size());
     assertThat(calls).filteredOn(CompletableFuture::isDone).hasSizeGreaterThan(790);
     assertThat(calls).noneMatch(call -> isRefusal(call.getNow(null)));
+  }
+
+  @Test
+  void refusesNothingWhileTheBacklogOfAStallDrainsOnSaturatedNodes() {
+    reduceShardCredit();
+    runOpenLoop(1);
+    cluster.holdFilter = CommitTransaction.class::isInstance;
+
+    // Nothing is answered for 3 s, and then twice as much as arrives.
+    List<CompletableFuture<Outcome>> calls = new ArrayList<>();
+    for (int step = 0; step < 1_000; step++) {
+      calls.addAll(startKeyedCalls(producer, "step-" + step, 2));
+      for (int count = step < 300 ? 0 : 4; count > 0; count--) {
+        cluster.deliverOldestHeldRequest();
+      }
+      runForMillis(10);
+    }
+    cluster.deliverHeldRequests();
+
+    assertThat(calls).allMatch(call -> awaitResult(call) instanceof Committed);
+  }
+
+  @Test
+  void boundsTheLatencyOfASurgeBeforeAnyGrantArrives() {
+    cluster.poolShareBytes = POOL_SHARE_BYTES;
+    runOpenLoop(1);
+    cluster.holdFilter = CommitTransaction.class::isInstance;
+
+    // For 0.8 s, five times the capacity of 200 calls per second arrives.
+    List<Long> latenciesMillis = new ArrayList<>();
+    for (int step = 0; step < 600; step++) {
+      long startNanos = loop.getMonotonicNanos();
+      for (var call : startKeyedCalls(producer, "step-" + step, step < 160 ? 5 : 0)) {
+        var unused =
+            call.thenAccept(
+                outcome -> {
+                  if (outcome instanceof Committed) {
+                    latenciesMillis.add((loop.getMonotonicNanos() - startNanos) / 1_000_000);
+                  }
+                });
+      }
+      cluster.deliverOldestHeldRequest();
+      runForMillis(5);
+    }
+
+    assertThat(latenciesMillis).hasSizeGreaterThan(160).allMatch(millis -> millis <= 500);
+  }
+
+  @Test
+  void keepsItsThroughputInAnOverloadIfTheUnloadedLatencyExceedsTheGrant() {
+    cluster.poolShareBytes = POOL_SHARE_BYTES;
+    cluster.holdFilter = CommitTransaction.class::isInstance;
+
+    // Every commit takes 400 ms. After 10 s the grant falls, and the demand rises fivefold.
+    ArrayDeque<Integer> dueSteps = new ArrayDeque<>();
+    int requestCount = 0;
+    int earlierCommitCount = 0;
+    for (int step = 0; step < 4_000; step++) {
+      if (step == 2_000) {
+        cluster.shardCreditMillis = MIN_CREDIT_MILLIS;
+      } else if (step == 3_800) {
+        earlierCommitCount = cluster.decisions.size();
+      }
+      startKeyedCalls(producer, "step-" + step, step < 2_000 ? 1 : 5);
+      runForMillis(5);
+      for (; requestCount < cluster.getRequests(CommitTransaction.class).size(); requestCount++) {
+        dueSteps.add(step + 80);
+      }
+      while (!dueSteps.isEmpty() && dueSteps.getFirst() <= step) {
+        dueSteps.removeFirst();
+        cluster.deliverOldestHeldRequest();
+      }
+    }
+
+    assertThat(cluster.decisions.size() - earlierCommitCount).isGreaterThanOrEqualTo(200);
+  }
+
+  @Test
+  void admitsCallsForOtherPartitionsWhileOneBrokerHasNoCredit() {
+    cluster.poolShareBytes = POOL_SHARE_BYTES;
+    cluster.grants = List.of(new CreditGrant(/* nodeId= */ 2, 0, 1, MIN_CREDIT_MILLIS));
+    runForMillis(1_000);
+    cluster.holdFilter =
+        message ->
+            message instanceof BrokerMessage.Write write
+                && write.groupId() == GroupIds.FIRST_PARTITION;
+    List<CompletableFuture<Outcome>> waitingCalls = startKeyedCalls(producer, "waiting", 5);
+
+    var otherCall = producer.commitRecordsAsync("other", List.of(createRecord(1, "value")));
+    var laterCall =
+        producer.commitRecordsAsync(
+            "later", List.of(createRecord(1, "value"), createRecord(0, "value")));
+    var lastCall = producer.commitRecordsAsync("last", List.of(createRecord(1, "value")));
+    runForMillis(50);
+
+    assertThat(otherCall.getNow(null)).isInstanceOf(Committed.class);
+    assertThat(lastCall).as("it must not overtake the call before it in partition 1").isNotDone();
+    cluster.deliverHeldRequests();
+    assertThat(waitingCalls).allMatch(call -> awaitResult(call) instanceof Committed);
+    assertThat(((Committed) awaitResult(laterCall)).positions().get(0).offset())
+        .isLessThan(((Committed) awaitResult(lastCall)).positions().get(0).offset());
   }
 
   @Test

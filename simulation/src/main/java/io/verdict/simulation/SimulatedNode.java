@@ -15,7 +15,6 @@ import io.verdict.server.node.NodeEnvironment;
 import io.verdict.server.node.NodeLoop;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.raft.Replica;
-import io.verdict.testkit.simulator.ProcessResources;
 import io.verdict.testkit.simulator.SimulatedDisk;
 import io.verdict.testkit.simulator.SimulatedKeyValueStores;
 import io.verdict.testkit.simulator.SimulatedMachine;
@@ -172,21 +171,13 @@ final class SimulatedNode {
                     countDiscardedLogs(),
                     generation -> new SimulatedKeyValueStores(context.random, context.simulator))
                 .openStore(shard);
-    ProcessResources resources = started.getResources();
     Node node;
     try {
       node =
           Node.startNode(
               config,
               components,
-              new NodeEnvironment(
-                  started,
-                  disk,
-                  started,
-                  stores,
-                  context.random,
-                  () -> 0,
-                  resources == null ? () -> 0 : resources::getCompilationNanos));
+              new NodeEnvironment(started, disk, started, stores, context.random, () -> 0));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -68,7 +68,7 @@ class LoadSimulationTest {
   @Test
   void boundsTheLatencyAtTheOnsetOfAnOverloadInManySeeds() {
     assertThat(countMissingSeeds(createLargeRecordPlan(), Criterion.LATENCY))
-        .isLessThanOrEqualTo(12);
+        .isLessThanOrEqualTo(6);
   }
 
   @Test
@@ -124,8 +124,8 @@ class LoadSimulationTest {
       value = "every idle producer admits one large call before it can detect the overload",
       withExceptions = MissedCriterionException.class)
   void boundsTheLatencyAtTheOnsetOfAnOverloadWithLargeRecords() {
-    // A third of the seeds fail, and any change of the code selects others.
-    for (long seed = 1; seed <= 40; seed++) {
+    // One seed in twelve fails, and any change of the code selects others.
+    for (long seed = 1; seed <= 150; seed++) {
       checkResult(LoadRunner.runPlan(createLargeRecordPlan(), seed), Criterion.LATENCY);
     }
   }

@@ -24,19 +24,14 @@ public record CreditTiming(Timing base) {
     return getMaxCreditNanos() / 2;
   }
 
-  /**
-   * Returns what a network with round trips of {@code networkDelayNanos} adds to a credit time. One
-   * below the latency of a commit without a queue would reduce the throughput without end. The
-   * minimum credit time covers a delay of 15 ms.
-   */
-  public long getPathCreditNanos(long networkDelayNanos) {
-    long excessNanos = Math.max(0, networkDelayNanos - getMinCreditNanos() / 12);
-    return Math.min(8 * excessNanos, getRecoveryCreditNanos());
+  /** Returns the longest latency of a healthy cluster without load. */
+  public long getMaxUnloadedNanos() {
+    return Math.max(new ClientTiming(base).getMaxUnqueuedCommitNanos(), 2 * getResponseNanos());
   }
 
-  /** Returns what a producer's distance from its gateway adds to a credit time. */
-  public long getClientCreditNanos(long gatewayRoundTripNanos) {
-    return Math.max(0, gatewayRoundTripNanos - getMinCreditNanos() / 3);
+  /** Returns the time in which the credit time of a surge doubles, unless a grant limits it. */
+  public long getSurgeGrowthNanos() {
+    return 3 * getDurableResponseNanos();
   }
 
   /**
@@ -44,9 +39,8 @@ public record CreditTiming(Timing base) {
    * bottleneck that no node reports, such as the uplink.
    */
   public long getOverloadedCreditNanos(long gatewayRoundTripNanos) {
-    long commitNanos =
-        Math.max(new ClientTiming(base).getMaxUnqueuedCommitNanos(), 2 * getResponseNanos());
-    return Math.min(commitNanos * 21 / 20 + 4 * gatewayRoundTripNanos, getMaxCreditNanos());
+    return Math.min(
+        getMaxUnloadedNanos() * 21 / 20 + 4 * gatewayRoundTripNanos, getMaxCreditNanos());
   }
 
   /** Returns the longest pause in which a producer repays a debt. */
@@ -65,8 +59,9 @@ public record CreditTiming(Timing base) {
   }
 
   /** Returns how long a call may wait for credit. It spans a failover and the backlog's drain. */
-  public long getMaxWaitNanos(long creditNanos) {
-    return Math.min(creditNanos + 4 * getDurableResponseNanos(), PromiseLimits.COMMIT_NANOS / 2);
+  public long getMaxWaitNanos() {
+    return Math.min(
+        getMaxCreditNanos() + 4 * getDurableResponseNanos(), PromiseLimits.COMMIT_NANOS / 2);
   }
 
   /**
@@ -77,7 +72,7 @@ public record CreditTiming(Timing base) {
     return Math.max(getMinCreditNanos(), creditNanos / 3) / 3;
   }
 
-  /** Returns the time after which a waiting call must block no others. */
+  /** Returns the time in which a backlog must shrink clearly, or else refuses calls of that age. */
   public long getStandingBacklogNanos() {
     return 2 * getDurableResponseNanos();
   }

@@ -28,8 +28,7 @@ class ClientTimingTest {
     assertThat(credits.getOverloadedCreditNanos(0))
         .isStrictlyBetween(timing.getMaxUnqueuedCommitNanos(), credits.getMaxCreditNanos());
     assertThat(credits.getMaxCreditNanos()).isLessThan(PromiseLimits.COMMIT_NANOS);
-    assertThat(credits.getMaxWaitNanos(credits.getMaxCreditNanos()))
-        .isLessThan(PromiseLimits.COMMIT_NANOS);
+    assertThat(credits.getMaxWaitNanos()).isLessThan(PromiseLimits.COMMIT_NANOS);
     assertThat(credits.getStandingBacklogNanos()).isGreaterThan(2 * base.getDiskStallNanos());
     // Evidence that is about to be renewed still spans the detection of a failure and two fsyncs.
     assertThat(timing.getLeaseLifetimeNanos() - timing.getLeaseRenewalNanos())

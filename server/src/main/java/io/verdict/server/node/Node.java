@@ -337,8 +337,7 @@ public final class Node {
         .registerHandlers();
     RaftHost raft = new RaftHost(context, logStore, rollbackDetector, components.raft());
 
-    CreditIssuer.startIssuer(
-        context, cluster, logStore, raft.getPeerMonitor(), environment.compilationNanos());
+    CreditIssuer.startIssuer(context, cluster, logStore);
     fence.setConflictListener(rollbackDetector::recordConflict);
     raft.setOtherLoopStallSource(() -> loopWatchdog.getStallNanos(loopIndex));
     raft.setNodeLoadsSource(

@@ -13,7 +13,6 @@ import java.util.random.RandomGenerator;
  * @param stores keeps its files in {@code DataDirectory.STATE_DIRECTORY}
  * @param random used for the directory and incarnation ids
  * @param cpuNanos the CPU time of the process
- * @param compilationNanos the time that its JIT compiler has spent
  */
 public record NodeEnvironment(
     Network network,
@@ -21,16 +20,4 @@ public record NodeEnvironment(
     Worker.Factory workers,
     KeyValueStore.Factory stores,
     RandomGenerator random,
-    LongSupplier cpuNanos,
-    LongSupplier compilationNanos) {
-  /** For a process whose code needs no compilation. */
-  public NodeEnvironment(
-      Network network,
-      Disk disk,
-      Worker.Factory workers,
-      KeyValueStore.Factory stores,
-      RandomGenerator random,
-      LongSupplier cpuNanos) {
-    this(network, disk, workers, stores, random, cpuNanos, () -> 0);
-  }
-}
+    LongSupplier cpuNanos) {}

@@ -21,15 +21,12 @@ import io.verdict.server.runtime.ThreadWorkerFactory;
 import io.verdict.server.security.AccessPolicy;
 import io.verdict.server.security.NodeAuthenticator;
 import java.io.IOException;
-import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,8 +87,7 @@ public final class ServerProcess {
             faults == null ? workers : faults.wrapWorkers(workers),
             createStoreFactory(config, settings, disk.getRoot()),
             new SecureRandom(),
-            ServerProcess::getCpuNanos,
-            createCompilationClock());
+            ServerProcess::getCpuNanos);
     node = Node.startNode(config, components, environment, accessPolicy);
     clientLimits.setHeapAccount(
         node.getKafkaNode().getResources().memory.getBudget(MemoryUse.CONNECTIONS));
@@ -211,13 +207,6 @@ public final class ServerProcess {
             settings.getLong(Setting.KEY_STORE_MEMORY_MIB, 16, 1 << 20) << 20);
     exit.setCompactionCanceller(stores::cancelBackgroundWork);
     return stores;
-  }
-
-  private static LongSupplier createCompilationClock() {
-    CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-    return compiler == null || !compiler.isCompilationTimeMonitoringSupported()
-        ? () -> 0
-        : () -> TimeUnit.MILLISECONDS.toNanos(compiler.getTotalCompilationTime());
   }
 
   private static long getCpuNanos() {

@@ -28,7 +28,6 @@ public final class ProcessResources {
   private final List<SimulatedThread> threads = new ArrayList<>();
   private double compiledNanos = COMPILATION_NANOS;
   private double coldWorkNanos;
-  private long compilationNanos;
   private boolean isCompiling;
 
   /** The totals since the process started. {@code cpuNanos} includes the kernel and the JIT. */
@@ -49,11 +48,6 @@ public final class ProcessResources {
   public void discardCompiledCode() {
     compiledNanos = 0;
     coldWorkNanos = 0;
-  }
-
-  /** Returns the time that the JIT compiler has spent. */
-  public long getCompilationNanos() {
-    return compilationNanos;
   }
 
   /** Starts to measure the work of the process without load, for {@link #setScale}. */
@@ -113,7 +107,6 @@ public final class ProcessResources {
             isCompiling = false;
             cpuNanos += sliceNanos;
             compiledNanos += sliceNanos;
-            compilationNanos += sliceNanos;
             compileHotCode();
           });
     }

@@ -2,6 +2,7 @@ package io.verdict.client.internal.producer;
 
 import io.verdict.client.RefusedException;
 import io.verdict.client.internal.producer.TransactionDriver.Flush;
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.timing.CreditTiming;
 import java.util.ArrayDeque;
@@ -9,17 +10,29 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds flushes and keyed calls, in call order, until they have credit. A burst or a stall thus
- * refuses nothing. A keyed call that waits too long is refused before it has a transaction, and the
- * account that it waited for then refuses calls without a long wait. Confined to the event loop.
+ * Holds flushes and keyed calls until they have credit. They keep their order in each partition,
+ * and flushes keep theirs among each other. Waiting costs the nodes nothing, so the backlog of a
+ * burst or a fault refuses nothing while it drains. A surge or a standing backlog refuses a keyed
+ * call before it has a transaction, and the account that it waited for then refuses calls without a
+ * long wait. Confined to the event loop.
  */
 public final class AdmissionQueue {
   // Together they exceed the fluctuation of Poisson arrivals.
   private static final double MAX_DEMAND_FACTOR = 1.25;
   private static final long DEMAND_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+  /** A backlog drains if one period leaves at most this fraction of it. */
+  private static final double MAX_REMAINING_FRACTION = 0.85;
+
+  /** Bounds the time of a drain. More entries would block most partitions anyway. */
+  private static final int MAX_SKIPPED_COUNT = 128;
+
+  /** No partition has this group id. */
+  private static final int ALL_FLUSHES = GroupIds.METADATA;
 
   /** Has either a {@code call} or a {@code flush}. */
   private record Entry(
@@ -40,8 +53,21 @@ public final class AdmissionQueue {
   private long waitingBytes;
   private boolean isDrainScheduled;
 
-  /** Since when entries have been waiting while the cluster was answering. */
-  private long backlogStartNanos;
+  /** During a drain, the oldest entries, which wait for single destinations. */
+  private final ArrayDeque<Entry> skippedEntries = new ArrayDeque<>();
+
+  /** The partitions of {@link #skippedEntries}, and {@link #ALL_FLUSHES} if one is a flush. */
+  private final IntHashSet blockedGroupIds = new IntHashSet();
+
+  // A period starts after the burst that began the backlog, after a stall, and after the previous
+  // period.
+  private long periodStartNanos;
+  private long periodStartBacklogBytes;
+
+  /**
+   * Whether the work that waits or is in flight has failed to drain in the last complete period.
+   */
+  private boolean isBacklogStanding;
 
   AdmissionQueue(EventLoop loop, ProducerCredits credits, Consumer<Flush> onAdmitted) {
     this.loop = loop;
@@ -79,21 +105,69 @@ public final class AdmissionQueue {
   }
 
   void drainEntries() {
-    while (!entries.isEmpty() && tryFinishEntry(entries.getFirst())) {
-      waitingBytes -= entries.removeFirst().computeCostBytes();
+    while (!entries.isEmpty()) {
+      Entry entry = entries.getFirst();
+      if (canOvertakeSkippedEntries(entry) && tryFinishEntry(entry)) {
+        waitingBytes -= entries.removeFirst().computeCostBytes();
+      } else if (!trySkipEntry(entry)) {
+        break;
+      }
     }
+    while (!skippedEntries.isEmpty()) {
+      entries.addFirst(skippedEntries.removeLast());
+    }
+    blockedGroupIds.clear();
     credits.publishCredits(waitingBytes);
   }
 
-  private void addEntry(Entry entry) {
-    if (entries.isEmpty()) {
-      backlogStartNanos = loop.getMonotonicNanos();
+  private boolean canOvertakeSkippedEntries(Entry entry) {
+    if (skippedEntries.isEmpty()) {
+      return true;
     }
+    for (SerializedRecord record : entry.records()) {
+      int groupId = credits.findGroupId(record);
+      if (groupId < 0 || blockedGroupIds.contains(groupId)) {
+        return false;
+      }
+    }
+    return entry.flush() == null || !blockedGroupIds.contains(ALL_FLUSHES);
+  }
+
+  /** Returns false if no later entry can overtake {@code entry}, which is the first one. */
+  private boolean trySkipEntry(Entry entry) {
+    if (entries.size() == 1
+        || skippedEntries.size() == MAX_SKIPPED_COUNT
+        || !credits.hasTotalCredit()) {
+      return false;
+    }
+    for (SerializedRecord record : entry.records()) {
+      int groupId = credits.findGroupId(record);
+      if (groupId < 0) {
+        return false;
+      }
+      blockedGroupIds.add(groupId);
+    }
+    if (entry.flush() != null) {
+      blockedGroupIds.add(ALL_FLUSHES);
+    }
+    skippedEntries.addLast(entries.removeFirst());
+    return true;
+  }
+
+  private void addEntry(Entry entry) {
+    boolean wasEmpty = entries.isEmpty();
     entries.addLast(entry);
     long costBytes = entry.computeCostBytes();
     waitingBytes += costBytes;
     credits.recordDemand(costBytes);
-    drainEntries();
+    if (getSpanNanos() < DEMAND_MARGIN_NANOS) {
+      startPeriod(/* isStanding= */ false);
+    }
+    if (wasEmpty) {
+      drainEntries();
+    } else {
+      scheduleDrain();
+    }
   }
 
   private boolean tryFinishEntry(Entry entry) {
@@ -110,6 +184,7 @@ public final class AdmissionQueue {
       if (shortage != null && isOverloaded(shortage, flush.startNanos())) {
         credits.markOverloaded(shortage);
       } else if (shortage != null) {
+        shortage.markBacklog();
         return false;
       }
       if (!credits.hasTotalCredit()) {
@@ -131,8 +206,10 @@ public final class AdmissionQueue {
       beginCall(call);
     } else if (isOverloaded(shortage, call.startNanos)) {
       credits.markOverloaded(shortage);
+      credits.countRefusals(shortage, 1);
       call.refuseCall(TransactionRegistry.CREDIT_REFUSAL);
     } else {
+      shortage.markBacklog();
       return false;
     }
     return true;
@@ -148,7 +225,7 @@ public final class AdmissionQueue {
     }
   }
 
-  /** Returns whether the oldest entry, which lacks {@code shortage}, should wait no longer. */
+  /** Returns whether an entry that lacks {@code shortage} should wait no longer. */
   private boolean isOverloaded(CreditAccount shortage, long startNanos) {
     CreditTiming timing = credits.getTiming();
     long nowNanos = loop.getMonotonicNanos();
@@ -156,29 +233,48 @@ public final class AdmissionQueue {
     if (shortage.isOverloaded() || credits.isTotalOverloaded()) {
       return waitNanos >= timing.getOverloadWaitNanos(shortage.getCreditNanos());
     }
-    if (waitNanos >= timing.getMaxWaitNanos(shortage.getGrantNanos())
-        || (shortage.isReduced() && credits.hasSteadyDemand() && exceedsThroughput(waitNanos))) {
+    if (waitNanos >= timing.getMaxWaitNanos()
+        || (credits.isSaturated(shortage) && credits.hasSteadyDemand() && holdsSurge(waitNanos))) {
       return true;
     }
     if (credits.isPartOfGeneralStall(shortage)) {
-      backlogStartNanos = nowNanos;
+      startPeriod(/* isStanding= */ false);
+    } else if (nowNanos - periodStartNanos >= timing.getStandingBacklogNanos()) {
+      startPeriod(getBacklogBytes() > MAX_REMAINING_FRACTION * periodStartBacklogBytes);
     }
-    Entry newest = entries.getLast();
-    return nowNanos - Math.max(backlogStartNanos, startNanos) >= timing.getStandingBacklogNanos()
-        && (credits.findShortage(newest.shard(), newest.records()) == null
-            || exceedsThroughput(waitNanos));
+    return isBacklogStanding && waitNanos >= timing.getStandingBacklogNanos();
   }
 
-  /** After a failover or a single burst the queue drains by itself, but not at a higher demand. */
-  private boolean exceedsThroughput(long waitNanos) {
-    long arrivalSpanNanos = entries.getLast().startNanos() - entries.getFirst().startNanos();
+  private void startPeriod(boolean isStanding) {
+    periodStartNanos = loop.getMonotonicNanos();
+    periodStartBacklogBytes = getBacklogBytes();
+    isBacklogStanding = isStanding;
+  }
+
+  private long getSpanNanos() {
+    return entries.getLast().startNanos() - entries.getFirst().startNanos();
+  }
+
+  private long getBacklogBytes() {
+    return waitingBytes + credits.getInFlightBytes();
+  }
+
+  /**
+   * Returns whether entries have kept arriving at the rate of a surge during the oldest one's
+   * {@code waitNanos}. A single burst drains by itself.
+   */
+  private boolean holdsSurge(long waitNanos) {
+    if (!skippedEntries.isEmpty() || !credits.isSurging()) {
+      return false;
+    }
+    long arrivalSpanNanos = getSpanNanos();
     long arrivedBytes = waitingBytes - entries.getFirst().computeCostBytes();
-    double servedBytes = credits.estimateServedBytes(waitNanos + DEMAND_MARGIN_NANOS);
+    double expectedBytes = credits.estimateExpectedBytes(waitNanos + DEMAND_MARGIN_NANOS);
     // The standard deviation of Poisson arrivals, which matters to a producer with few calls.
     double deviationBytes =
-        Math.sqrt(credits.estimateServedBytes(waitNanos) * waitingBytes / entries.size());
+        Math.sqrt(credits.estimateExpectedBytes(waitNanos) * waitingBytes / entries.size());
     return 2 * arrivalSpanNanos >= waitNanos
-        && arrivedBytes > MAX_DEMAND_FACTOR * servedBytes
-        && arrivedBytes > servedBytes + deviationBytes;
+        && arrivedBytes > MAX_DEMAND_FACTOR * expectedBytes
+        && arrivedBytes > expectedBytes + deviationBytes;
   }
 }

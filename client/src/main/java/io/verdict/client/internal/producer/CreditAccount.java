@@ -3,6 +3,7 @@ package io.verdict.client.internal.producer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.timing.CreditTiming;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -13,8 +14,6 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class CreditAccount {
   private static final double THROUGHPUT_RISE_NANOS = (double) MILLISECONDS.toNanos(500);
-  private static final double MEAN_IN_FLIGHT_NANOS = (double) MILLISECONDS.toNanos(250);
-
   private static final double THROUGHPUT_MEMORY_NANOS = (double) MILLISECONDS.toNanos(4_000);
 
   /** A longer time without an answer is a stall, which says nothing about the capacity. */
@@ -24,19 +23,23 @@ final class CreditAccount {
   private static final double DEBT_NANOS = (double) MILLISECONDS.toNanos(250);
 
   /**
-   * The throughput that can be added to the mean work in flight without a wait. It covers the
-   * latency that jitter and disk stalls add at once.
+   * While few calls are refused, the demand is near the capacity. Larger batches then end the
+   * refusals, so the credit time rises with the admitted fraction of the calls.
    */
-  private static final double HEADROOM_NANOS = (double) MILLISECONDS.toNanos(600);
+  private static final double CREDIT_FACTOR_PER_ADMITTED_FRACTION = 6;
 
-  /** The same while a surge's effect is unknown, since a reduced grant takes time to arrive. */
-  private static final double SURGE_HEADROOM_NANOS = (double) MILLISECONDS.toNanos(50);
+  private static final double MAX_CREDIT_FACTOR = 3;
+
+  /** Below it, the demand is far above the capacity. */
+  private static final double SEVERE_ADMITTED_FRACTION = 0.1;
+
+  /** What a backlog adds to a shard's grant. More would let elections outlast the leases. */
+  private static final double SHARD_DRAIN_FACTOR = 2;
 
   /** The pool share counts as the throughput of this time. */
   private static final double POOL_NANOS = (double) MILLISECONDS.toNanos(1_000);
 
   enum Scope {
-    /** Limits how fast all work in flight grows, and its amount only under load. */
     TOTAL,
     DESTINATION
   }
@@ -49,8 +52,25 @@ final class CreditAccount {
     /** To the gateway. */
     long roundTripNanos;
 
-    /** Whether work arrives faster than the cluster has served this producer. */
-    boolean hasExcessDemand;
+    /** What covers the latency without load. No grant lowers a credit time below it. */
+    long pathCreditNanos;
+
+    /** The highest credit time of all work, which is low at the onset of a surge. */
+    long maxTotalCreditNanos = Long.MAX_VALUE;
+
+    /** See {@link DemandMonitor}. */
+    boolean isSurging;
+
+    boolean hasRecentSurge;
+
+    /**
+     * The part of the throughput that was usual before the overload. Only that part earns extra
+     * credit, or a producer with few refusals would take ever more of the others' share.
+     */
+    double usualFraction = 1;
+
+    /** Whether a surge or an overload has begun recently. */
+    boolean isAtOnset;
 
     /** Whether the account of all work refuses calls. */
     boolean isOverloaded;
@@ -64,10 +84,20 @@ final class CreditAccount {
   private final Scope scope;
   private long grantNanos;
 
-  /** The grant, adjusted for the producer's demand and its own round trip. */
+  /** It limits what a backlog adds to the grant, since a shard's long queue delays its leases. */
+  private long shardGrantNanos = Long.MAX_VALUE;
+
+  /** The grant, adjusted for the producer's demand and its unloaded latency. */
   private long creditNanos;
 
   private boolean isReduced;
+
+  /** Whether the credit must cover a further charge, instead of only a part of it. */
+  private boolean isStrict;
+
+  /** Whether a call has lacked this account's credit since the grant fell. */
+  private boolean hasBacklog;
+
   private long updateNanos;
 
   /** When a charge was last answered, or added as the only one. */
@@ -75,8 +105,15 @@ final class CreditAccount {
 
   private long answerNanos;
   private int chargeCount;
+
+  /** The charges that only a decision removes. */
+  private int commitCount;
+
   private long inFlightBytes;
-  private double meanInFlightBytes;
+
+  // They decay like the recent throughput.
+  private double recentChargeCount;
+  private double recentRefusalCount;
 
   // In bytes per nanosecond.
   private double recentThroughput;
@@ -92,7 +129,8 @@ final class CreditAccount {
   /** The credit that is left during an overload, and otherwise the maximum. */
   private final AtomicLong availableBytes = new AtomicLong(Long.MAX_VALUE);
 
-  private volatile boolean hasRefused;
+  /** The refusals of application threads since {@link #publishCredit}. */
+  private final AtomicInteger newRefusalCount = new AtomicInteger();
 
   CreditAccount(Scope scope, long grantNanos, long nowNanos) {
     this.scope = scope;
@@ -107,12 +145,11 @@ final class CreditAccount {
           chargeCount == 0 ? nowNanos : Math.min(nowNanos, progressNanos + STALL_NANOS);
       double decayNanos = (double) Math.max(0, decayEndNanos - updateNanos);
       updateNanos = nowNanos;
-      recentThroughput *= THROUGHPUT_RISE_NANOS / (THROUGHPUT_RISE_NANOS + elapsedNanos);
+      double recentFactor = THROUGHPUT_RISE_NANOS / (THROUGHPUT_RISE_NANOS + elapsedNanos);
+      recentThroughput *= recentFactor;
+      recentChargeCount *= recentFactor;
+      recentRefusalCount *= recentFactor;
       lastingThroughput *= THROUGHPUT_MEMORY_NANOS / (THROUGHPUT_MEMORY_NANOS + decayNanos);
-      meanInFlightBytes +=
-          (inFlightBytes - meanInFlightBytes)
-              * elapsedNanos
-              / (MEAN_IN_FLIGHT_NANOS + elapsedNanos);
       if (chargeCount == 1 || inFlightBytes < limitBytes) {
         debtBytes =
             Math.max(0, debtBytes + (inFlightBytes - limitBytes) * elapsedNanos / DEBT_NANOS);
@@ -130,6 +167,10 @@ final class CreditAccount {
     return getThroughput() + inFlightBytes / THROUGHPUT_MEMORY_NANOS;
   }
 
+  long getInFlightBytes() {
+    return inFlightBytes;
+  }
+
   long getCreditNanos() {
     return creditNanos;
   }
@@ -142,6 +183,10 @@ final class CreditAccount {
     grantNanos = newGrantNanos;
   }
 
+  void setShardGrantNanos(long newGrantNanos) {
+    shardGrantNanos = newGrantNanos;
+  }
+
   /** Returns whether load has reduced the credit time by more than half. */
   boolean isReduced() {
     return isReduced;
@@ -151,21 +196,25 @@ final class CreditAccount {
   void updateLimit(Conditions conditions, long nowNanos) {
     advanceTime(nowNanos);
     CreditTiming timing = conditions.timing;
-    long poolShareBytes = conditions.poolShareBytes;
-    long maxCreditNanos = timing.getMaxCreditNanos();
-    long loadedNanos =
-        Math.min(
-            grantNanos + timing.getClientCreditNanos(conditions.roundTripNanos),
-            isOverloaded()
-                ? timing.getOverloadedCreditNanos(conditions.roundTripNanos)
-                : maxCreditNanos);
-    boolean hasUnchangedDemand =
-        !conditions.hasExcessDemand && !conditions.isOverloaded && !isOverloaded();
-    creditNanos = Math.max(loadedNanos, hasUnchangedDemand ? timing.getRecoveryCreditNanos() : 0);
+    boolean hasUsualDemand = !conditions.isSurging && !conditions.isOverloaded && !isOverloaded();
+    hasBacklog &= grantNanos < timing.getRecoveryCreditNanos();
+    // More credit between surges would let this producer take the share of those that refuse calls.
+    boolean isDraining = hasUsualDemand && hasBacklog && !conditions.hasRecentSurge;
+    long loadedNanos = computeLoadedCreditNanos(conditions, isDraining);
+    // Once calls wait anyway, the backlog belongs in the producer, where it costs the nodes
+    // nothing.
+    creditNanos =
+        hasUsualDemand && !hasBacklog
+            ? Math.max(loadedNanos, timing.getRecoveryCreditNanos())
+            : loadedNanos;
     isReduced = creditNanos < timing.getRecoveryCreditNanos();
+    // One call can double a small producer's work. But if it never got a second one, its
+    // throughput could not earn the credit for it.
+    boolean isSevere = isOverloaded() && getAdmittedFraction() < SEVERE_ADMITTED_FRACTION;
+    isStrict = scope == Scope.TOTAL && (conditions.isAtOnset || (isSevere && chargeCount > 1));
 
     double earnedBytes = getThroughput() * (double) loadedNanos;
-    double poolBytes = (double) poolShareBytes * (double) loadedNanos / POOL_NANOS;
+    double poolBytes = (double) conditions.poolShareBytes * (double) loadedNanos / POOL_NANOS;
     double recoveryBytes = lastingThroughput * (double) creditNanos;
     if (scope == Scope.DESTINATION) {
       // In a general overload the total account limits the sum, so a destination may fluctuate.
@@ -173,16 +222,9 @@ final class CreditAccount {
       // A loaded destination is one of several that divide the pool share.
       limitBytes =
           Math.max(factor * earnedBytes, recoveryBytes)
-              + poolBytes * (double) loadedNanos / (double) maxCreditNanos;
+              + poolBytes * (double) loadedNanos / (double) timing.getMaxCreditNanos();
     } else {
-      double headroomNanos =
-          conditions.hasExcessDemand && !conditions.isOverloaded
-              ? SURGE_HEADROOM_NANOS
-              : HEADROOM_NANOS;
-      limitBytes =
-          Math.min(
-              meanInFlightBytes + getThroughput() * headroomNanos + poolShareBytes,
-              Math.max(earnedBytes + poolBytes, recoveryBytes));
+      limitBytes = Math.max(earnedBytes + poolBytes, recoveryBytes);
     }
     // A share among 10,000 producers is so small that the pause would last for minutes.
     boolean hasPaused =
@@ -192,38 +234,88 @@ final class CreditAccount {
     }
   }
 
-  /** Any credit admits a charge of any size, so that every legal size gets a grant. */
-  boolean hasCredit() {
-    return inFlightBytes + debtBytes < limitBytes;
+  private long computeLoadedCreditNanos(Conditions conditions, boolean isDraining) {
+    CreditTiming timing = conditions.timing;
+    long loadedNanos = grantNanos;
+    long maxNanos = timing.getMaxCreditNanos();
+    if (isOverloaded()) {
+      loadedNanos = (long) (loadedNanos * getCreditFactor(conditions));
+      maxNanos = timing.getOverloadedCreditNanos(conditions.roundTripNanos);
+      loadedNanos = Math.min(loadedNanos, Math.max(grantNanos, shardGrantNanos));
+    } else if (isDraining) {
+      // No caller retries yet, so the throughput matters more than the latency.
+      long drainNanos = timing.getOverloadedCreditNanos(conditions.roundTripNanos);
+      loadedNanos =
+          Math.max(
+              loadedNanos, Math.min(drainNanos, (long) (SHARD_DRAIN_FACTOR * shardGrantNanos)));
+    }
+    if (scope == Scope.TOTAL) {
+      maxNanos = Math.min(maxNanos, conditions.maxTotalCreditNanos);
+    }
+    return Math.min(Math.max(loadedNanos, conditions.pathCreditNanos), maxNanos);
   }
 
-  void addCharge(long costBytes, long nowNanos) {
+  private double getAdmittedFraction() {
+    return recentChargeCount / (recentChargeCount + recentRefusalCount + 1);
+  }
+
+  private double getCreditFactor(Conditions conditions) {
+    double factor = CREDIT_FACTOR_PER_ADMITTED_FRACTION * getAdmittedFraction();
+    return Math.max(1, Math.min(factor, MAX_CREDIT_FACTOR) * conditions.usualFraction);
+  }
+
+  /** Any credit admits one charge of any size, so that every legal size gets a grant. */
+  boolean hasCredit() {
+    return getFreeBytes() > 0;
+  }
+
+  private double getFreeBytes() {
+    double nextBytes = isStrict ? (double) inFlightBytes / Math.max(1, chargeCount) : 0;
+    return limitBytes - inFlightBytes - debtBytes - nextBytes;
+  }
+
+  void addCharge(long costBytes, boolean isCommit, long nowNanos) {
     advanceTime(nowNanos);
     if (chargeCount++ == 0) {
       progressNanos = nowNanos;
     }
+    commitCount += isCommit ? 1 : 0;
+    recentChargeCount++;
     inFlightBytes += costBytes;
   }
 
-  /** Only an answer shows that the cluster can serve that much. */
-  void removeCharge(long costBytes, boolean isAnswered, long nowNanos) {
+  /** Only a success shows that the cluster can serve that much. */
+  void removeCharge(long costBytes, boolean isCommit, boolean isServed, long nowNanos) {
     advanceTime(nowNanos);
     chargeCount--;
+    commitCount -= isCommit ? 1 : 0;
     inFlightBytes -= costBytes;
-    if (isAnswered) {
-      answerNanos = nowNanos;
-      progressNanos = nowNanos;
+    if (isServed) {
+      // Brokers acknowledge flushes during a stall of the shards too.
+      if (isCommit || commitCount == 0) {
+        answerNanos = nowNanos;
+        progressNanos = nowNanos;
+      }
       recentThroughput += costBytes / THROUGHPUT_RISE_NANOS;
       lastingThroughput += costBytes / THROUGHPUT_MEMORY_NANOS;
     }
+  }
+
+  void markBacklog() {
+    hasBacklog = true;
+  }
+
+  void raiseThroughput(double bytesPerNano) {
+    lastingThroughput = Math.max(lastingThroughput, bytesPerNano);
   }
 
   boolean isStalled() {
     return updateNanos > progressNanos + STALL_NANOS;
   }
 
-  boolean hasStalledWith(CreditAccount other) {
-    return isStalled() && other.answerNanos <= progressNanos + STALL_NANOS;
+  boolean hasStalledWith(CreditAccount other, long durationNanos) {
+    return updateNanos >= progressNanos + durationNanos
+        && other.answerNanos <= progressNanos + STALL_NANOS;
   }
 
   /** Returns whether calls without credit are refused early. */
@@ -232,33 +324,42 @@ final class CreditAccount {
   }
 
   void markOverloaded(long memoryNanos) {
+    hasBacklog = true;
     // A destination gets so few calls that its refusals have longer gaps.
     overloadEndNanos = updateNanos + (scope == Scope.DESTINATION ? 2 : 1) * memoryNanos;
   }
 
-  /** Tells application threads what is left after {@code waitingBytes}. */
-  void publishCredit(long waitingBytes, CreditTiming timing) {
-    if (hasRefused) {
-      hasRefused = false;
+  void addRefusals(int refusalCount) {
+    recentRefusalCount += refusalCount;
+  }
+
+  /**
+   * Tells application threads what is left after {@code waitingBytes}, and returns the number of
+   * their refusals since the last call.
+   */
+  int publishCredit(long waitingBytes, CreditTiming timing) {
+    int refusalCount = newRefusalCount.getAndSet(0);
+    if (refusalCount > 0) {
       markOverloaded(timing.getOverloadMemoryNanos());
     }
     // A longer queue would refuse calls only after their serialization and their wait. A call that
-    // waits for one destination would also hold back all others.
+    // waits for one destination would also hold back later ones for its other partitions.
     double queueBytes =
-        scope == Scope.DESTINATION
+        scope == Scope.DESTINATION || updateNanos - progressNanos > creditNanos / 2
             ? 0
             : getThroughput() * (double) timing.getOverloadWaitNanos(creditNanos) / 2;
     availableBytes.set(
         isOverloaded()
-            ? (long) Math.ceil(limitBytes + queueBytes - inFlightBytes - debtBytes) - waitingBytes
+            ? (long) Math.ceil(getFreeBytes() + queueBytes) - waitingBytes
             : Long.MAX_VALUE);
+    return refusalCount;
   }
 
   /** Returns whether a call must be refused now, and then prolongs the overload. */
   boolean isRefusing() {
     boolean isRefusing = availableBytes.get() <= 0;
-    if (isRefusing && !hasRefused) {
-      hasRefused = true;
+    if (isRefusing) {
+      newRefusalCount.incrementAndGet();
     }
     return isRefusing;
   }

@@ -35,17 +35,19 @@ public final class ProducerCredits {
   /** For a gateway of release 0.3.0, which has no pool. */
   private static final long DEFAULT_POOL_SHARE_BYTES = 1 << 20;
 
-  // The demand is unchanged up to this multiple of the throughput, with bursts of this duration.
-  private static final double DEMAND_FACTOR = 1.5;
-  private static final double BURST_NANOS = (double) MILLISECONDS.toNanos(100);
+  // Multiples of the latency without load. Above 1, they let the throughput grow.
+  private static final double PATH_CREDIT_FACTOR = 1.25;
+  private static final double SURGE_CREDIT_FACTOR = 1.5;
 
   /** What one flush has taken from one account. */
-  record Charge(CreditAccount account, long costBytes) {}
+  record Charge(CreditAccount account, long costBytes, boolean isCommit) {}
 
   private final Clock clock;
   private final GatewayClient view;
   private final CreditAccount.Conditions conditions;
   private final CreditAccount total;
+  private final DemandMonitor demand = new DemandMonitor();
+  private final LatencyMonitor latency = new LatencyMonitor();
   private final List<CreditAccount> shards = new ArrayList<>();
   private final Long2ObjectHashMap<CreditAccount> brokersByLoop = new Long2ObjectHashMap<>();
   private final Int2IntHashMap loopCountsByNodeId = new Int2IntHashMap(0);
@@ -63,14 +65,12 @@ public final class ProducerCredits {
   /** When the latest answered probe of the gateway was sent. */
   private long probeNanos = Long.MIN_VALUE;
 
-  /** A leaky bucket of the work that has arrived, as of {@link #demandNanos}. */
-  private double demandBytes;
+  /** In bytes per nanosecond. */
+  private double rateBeforeOverload;
 
-  /** Until when that bucket is above its size. */
-  private long excessEndNanos = Long.MIN_VALUE;
-
-  private long demandNanos;
-  private long demandStartNanos;
+  // Of the latest period with a surge or an overload of the total account.
+  private long surgeStartNanos;
+  private long surgeEndNanos = Long.MIN_VALUE;
 
   ProducerCredits(Clock clock, GatewayClient view, int shardCount) {
     this.clock = clock;
@@ -122,14 +122,46 @@ public final class ProducerCredits {
     shards.get(shard).reserveCredit(costBytes);
   }
 
-  /** Returns the work that the cluster has recently served in {@code durationNanos}. */
-  double estimateServedBytes(long durationNanos) {
-    return total.getThroughput() * (double) durationNanos + conditions.poolShareBytes;
+  /** Returns the work that arrives in {@code durationNanos} without a surge. */
+  double estimateExpectedBytes(long durationNanos) {
+    return demand.getExpectedRate(total.getThroughput()) * (double) durationNanos
+        + conditions.poolShareBytes;
+  }
+
+  long getInFlightBytes() {
+    return total.getInFlightBytes();
+  }
+
+  boolean isSurging() {
+    return demand.isSurging(clock.getMonotonicNanos());
+  }
+
+  /**
+   * Returns whether the credit of {@code account} will not grow with the demand. While commits take
+   * much less than the credit time, the throughput and thus the credit multiply within a second.
+   */
+  boolean isSaturated(CreditAccount account) {
+    CreditTiming timing = conditions.timing;
+    long queuedNanos = Math.max(timing.getMinCreditNanos() * 2 / 3, conditions.pathCreditNanos);
+    return account.isReduced()
+        && (account.getGrantNanos() < timing.getRecoveryCreditNanos()
+            || latency.getRecentNanos() > queuedNanos);
+  }
+
+  /** Returns the group id of the record's partition, or -1 if that is not determined yet. */
+  int findGroupId(SerializedRecord record) {
+    TopicMetadata topic = view.getMetadata().getTopic(record.topic());
+    if (topic == null) {
+      return -1;
+    }
+    int partition = record.selectPartition(topic.groupIds().length);
+    return partition >= 0 && partition < topic.groupIds().length ? topic.groupIds()[partition] : -1;
   }
 
   /** Returns whether {@code account} has stalled, and all other work did so with it. */
   boolean isPartOfGeneralStall(CreditAccount account) {
-    return account.hasStalledWith(total);
+    // A saturated shard answers in batches, with shorter gaps.
+    return account.hasStalledWith(total, conditions.timing.getStandingBacklogNanos());
   }
 
   boolean isTotalOverloaded() {
@@ -177,27 +209,18 @@ public final class ProducerCredits {
 
   /** Counts work that has reached the event loop. */
   void recordDemand(long costBytes) {
-    long nowNanos = clock.getMonotonicNanos();
     updateAccount(total);
-    double drainRate = DEMAND_FACTOR * total.getThroughput();
-    double sizeBytes = total.getThroughput() * BURST_NANOS + conditions.poolShareBytes + costBytes;
-    demandBytes = Math.max(0, demandBytes - drainRate * (double) (nowNanos - demandNanos));
-    demandBytes = Math.min(demandBytes + costBytes, 2 * sizeBytes);
-    excessEndNanos =
-        nowNanos
-            + (long)
-                Math.min(
-                    Math.max(0, demandBytes - sizeBytes) / drainRate,
-                    (double) conditions.timing.getStandingBacklogNanos());
-    if (nowNanos - demandNanos > conditions.timing.getMaxCreditNanos()) {
-      demandStartNanos = nowNanos;
-    }
-    demandNanos = nowNanos;
+    demand.recordArrival(
+        costBytes,
+        total.getThroughput(),
+        conditions.poolShareBytes,
+        conditions.timing,
+        clock.getMonotonicNanos());
   }
 
   /** Returns whether work has arrived for long enough that the throughput shows a capacity. */
   boolean hasSteadyDemand() {
-    return demandNanos - demandStartNanos >= conditions.timing.getStandingBacklogNanos();
+    return demand.getDurationNanos() >= conditions.timing.getStandingBacklogNanos();
   }
 
   boolean hasLeaderCredit(int groupId) {
@@ -212,6 +235,12 @@ public final class ProducerCredits {
     if (account != total && (!isReported || isGeneral) && !account.isStalled()) {
       markOverloaded(total);
     }
+    if (account == total && !total.isOverloaded()) {
+      surgeStartNanos = clock.getMonotonicNanos();
+      // A fault may have lowered the throughput, and with it this producer's share of the capacity.
+      rateBeforeOverload = demand.getExpectedRate(0);
+      total.raiseThroughput(rateBeforeOverload);
+    }
     account.markOverloaded(conditions.timing.getOverloadMemoryNanos());
     if (!overloadedAccounts.contains(account)) {
       overloadedAccounts.add(account);
@@ -219,29 +248,44 @@ public final class ProducerCredits {
     }
   }
 
-  void chargeFlush(TransactionState transaction, List<Write> writes) {
+  void chargeFlush(TransactionState transaction, List<Write> writes, boolean isCommit) {
+    transaction.progress.chargeNanos = clock.getMonotonicNanos();
     List<Charge> charges = transaction.progress.charges;
     long totalBytes = FIXED_COST_BYTES;
     long batchBytes = 0;
     for (Write write : writes) {
       long costBytes =
           requireNonNull(write.batch).length + (long) FIXED_COST_BYTES * write.recordIndexes.length;
-      addCharge(charges, getLeaderAccount(write.groupId), costBytes);
+      addCharge(charges, getLeaderAccount(write.groupId), costBytes, isCommit);
       totalBytes += costBytes;
       batchBytes += write.batch.length;
     }
     view.getQuota().chargeBytes(batchBytes, clock.getMonotonicNanos());
-    addCharge(charges, shards.get(transaction.id.shard()), totalBytes);
-    addCharge(charges, total, totalBytes);
+    addCharge(charges, shards.get(transaction.id.shard()), totalBytes, isCommit);
+    addCharge(charges, total, totalBytes, isCommit);
   }
 
   /** Returns the credit of all flushes of {@code transaction}. */
-  void releaseCharges(TransactionState transaction, boolean isAnswered) {
+  void releaseCharges(TransactionState transaction, boolean isServed) {
     long nowNanos = clock.getMonotonicNanos();
-    for (Charge charge : transaction.progress.charges) {
-      charge.account().removeCharge(charge.costBytes(), isAnswered, nowNanos);
+    TransactionProgress progress = transaction.progress;
+    if (isServed && progress.commitRequested && !progress.charges.isEmpty()) {
+      recordLatency(nowNanos - progress.chargeNanos, nowNanos);
     }
-    transaction.progress.charges.clear();
+    for (Charge charge : progress.charges) {
+      charge.account().removeCharge(charge.costBytes(), charge.isCommit(), isServed, nowNanos);
+    }
+    progress.charges.clear();
+  }
+
+  private void recordLatency(long latencyNanos, long nowNanos) {
+    CreditTiming timing = conditions.timing;
+    boolean isUnloaded =
+        !demand.isSurging(nowNanos)
+            && !total.isOverloaded()
+            && total.getGrantNanos() >= timing.getRecoveryCreditNanos();
+    latency.recordLatency(latencyNanos, isUnloaded ? timing.getMaxUnloadedNanos() : 0, nowNanos);
+    conditions.pathCreditNanos = (long) (PATH_CREDIT_FACTOR * latency.getUnloadedNanos());
   }
 
   /** Shows application threads the credit that is left in the overloaded accounts. */
@@ -251,10 +295,19 @@ public final class ProducerCredits {
     }
     for (CreditAccount account : overloadedAccounts) {
       updateAccount(account);
-      account.publishCredit(account == total ? waitingBytes : 0, conditions.timing);
+      countRefusals(
+          account, account.publishCredit(account == total ? waitingBytes : 0, conditions.timing));
     }
     if (overloadedAccounts.removeIf(account -> !account.isOverloaded())) {
       updateOverloadedBrokers();
+    }
+  }
+
+  /** The total account counts every refusal, or a destination's would hide a large overload. */
+  void countRefusals(CreditAccount account, int refusalCount) {
+    account.addRefusals(refusalCount);
+    if (account != total) {
+      total.addRefusals(refusalCount);
     }
   }
 
@@ -306,10 +359,12 @@ public final class ProducerCredits {
       CreditAccount account = shards.get(shard);
       account.setGrantNanos(
           Math.min(grantedNanos[shard], (long) (account.getGrantNanos() * maxGrowth)));
+      account.setShardGrantNanos(account.getGrantNanos());
       hasReducedCredit |= account.getGrantNanos() < maxNanos;
     }
-    total.setGrantNanos(
-        Math.min(findMedianGrantNanos(shards), findMedianGrantNanos(brokersByLoop.values())));
+    long shardGrantNanos = findMedianGrantNanos(shards);
+    total.setShardGrantNanos(shardGrantNanos);
+    total.setGrantNanos(Math.min(shardGrantNanos, findMedianGrantNanos(brokersByLoop.values())));
   }
 
   /** Returns the lowest credit time that limits more than half of this producer's throughput. */
@@ -327,10 +382,11 @@ public final class ProducerCredits {
     return conditions.timing.getMaxCreditNanos();
   }
 
-  private void addCharge(List<Charge> charges, CreditAccount account, long costBytes) {
+  private void addCharge(
+      List<Charge> charges, CreditAccount account, long costBytes, boolean isCommit) {
     long nowNanos = clock.getMonotonicNanos();
-    account.addCharge(costBytes, nowNanos);
-    charges.add(new Charge(account, costBytes));
+    account.addCharge(costBytes, isCommit, nowNanos);
+    charges.add(new Charge(account, costBytes, isCommit));
   }
 
   private boolean hasCredit(CreditAccount account) {
@@ -340,9 +396,39 @@ public final class ProducerCredits {
 
   private void updateAccount(CreditAccount account) {
     long nowNanos = clock.getMonotonicNanos();
-    conditions.hasExcessDemand = nowNanos < excessEndNanos;
+    conditions.isSurging = demand.isSurging(nowNanos);
+    conditions.hasRecentSurge =
+        demand.isSurging(nowNanos - conditions.timing.getOverloadMemoryNanos());
     conditions.isOverloaded = total.isOverloaded();
+    conditions.usualFraction =
+        conditions.isOverloaded && total.getThroughput() > rateBeforeOverload
+            ? rateBeforeOverload / total.getThroughput()
+            : 1;
+    conditions.maxTotalCreditNanos =
+        conditions.isSurging || conditions.isOverloaded
+            ? updateSurgeCreditNanos(nowNanos)
+            : Long.MAX_VALUE;
+    conditions.isAtOnset =
+        (conditions.isSurging || conditions.isOverloaded)
+            && nowNanos - surgeStartNanos < conditions.timing.getSurgeGrowthNanos();
     account.updateLimit(conditions, nowNanos);
+  }
+
+  /**
+   * A reduced grant takes half a second to arrive, so a surge starts with the credit time of a
+   * saturated cluster. That limit then rises, in case the latency has another cause.
+   */
+  private long updateSurgeCreditNanos(long nowNanos) {
+    CreditTiming timing = conditions.timing;
+    if (nowNanos > surgeEndNanos) {
+      surgeStartNanos = nowNanos;
+    }
+    surgeEndNanos = nowNanos + timing.getOverloadMemoryNanos();
+    double initialNanos =
+        Math.max(
+            (double) timing.getMinCreditNanos(), SURGE_CREDIT_FACTOR * latency.getUnloadedNanos());
+    double growth = (double) (nowNanos - surgeStartNanos) / timing.getSurgeGrowthNanos();
+    return (long) (initialNanos * (1 + growth * growth));
   }
 
   private void updateOverloadedBrokers() {

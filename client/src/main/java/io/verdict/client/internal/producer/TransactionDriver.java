@@ -152,14 +152,14 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
             || epochManager.wasEpochLostBy(transaction.id, keyedCall.startNanos))) {
       // A loss closed the epoch. Either this call began after it, or the shard refuses the next
       // attempt by the key's age if this one may have committed.
-      finishTransaction(transaction);
+      finishTransaction(transaction, /* isServed= */ false);
       epochManager.reopenEpoch(transaction.id);
       callsAwaitingRetry.addLast(keyedCall);
     } else {
       // The shard will never accept this request; an earlier copy of it may still have committed.
       boolean wasAbort = transaction.progress.abortSent;
       if (wasAbort) {
-        finishTransaction(transaction);
+        finishTransaction(transaction, /* isServed= */ false);
       } else {
         decisions.sendAbort(transaction, AbortReason.WRITE_FAILED);
       }
@@ -198,7 +198,7 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
       if (!transaction.progress.abortSent) {
         checkDeadlines(transaction, nowNanos);
       } else {
-        releaseCredit(transaction, /* isAnswered= */ false);
+        releaseCredit(transaction, /* isServed= */ false);
       }
     }
     if (nowNanos - lastPingNanos >= getTiming().getPingIntervalNanos()) {
@@ -360,7 +360,7 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
     if (!addParticipants(transaction, writes)) {
       return;
     }
-    credits.chargeFlush(transaction, writes);
+    credits.chargeFlush(transaction, writes, flush.commit());
     if (flush.commit()) {
       decisions.attachCommit(transaction, writes);
     }
@@ -449,7 +449,7 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
     transaction.releaseMemory(progress.pendingBytes);
     progress.pendingBytes = 0;
     if (!progress.commitRequested) {
-      releaseCredit(transaction, /* isAnswered= */ true);
+      releaseCredit(transaction, /* isServed= */ true);
     }
     long nowNanos = loop.getMonotonicNanos();
     checkDeadlines(transaction, nowNanos);
@@ -568,7 +568,7 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
 
   /** Meanwhile, a call that expires reports the commit without offsets. */
   private void confirmPositions(TransactionState transaction, Decision decision) {
-    finishTransaction(transaction);
+    finishTransaction(transaction, /* isServed= */ true);
     positions.locatePositions(transaction, () -> applyDecision(transaction, decision));
     transaction.setOutcome(
         new Committed(transaction.getHandle(), false, 1, transaction.progress.getPositions()));
@@ -597,7 +597,9 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
               Decisions.BLOCKING_TIMEOUT_DETAIL);
     }
     transaction.setOutcome(outcome);
-    finishTransaction(transaction);
+    // A duplicate key ends its call as a commit does. Other aborts only cause more work.
+    finishTransaction(
+        transaction, !(outcome instanceof Aborted aborted) || aborted.keyWinner() != null);
     if (decision.isAbortedFor(AbortReason.FENCED)) {
       epochManager.reopenEpoch(transaction.id);
     }
@@ -621,9 +623,9 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
     }
   }
 
-  private void finishTransaction(TransactionState transaction) {
+  private void finishTransaction(TransactionState transaction, boolean isServed) {
     transaction.progress.finished = true;
-    releaseCredit(transaction, /* isAnswered= */ true);
+    releaseCredit(transaction, isServed);
     decisions.finishRequest(transaction);
     registry.removeTransaction(transaction);
     if (!transaction.getOffsets().isEmpty()) {
@@ -631,8 +633,8 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
     }
   }
 
-  private void releaseCredit(TransactionState transaction, boolean isAnswered) {
-    credits.releaseCharges(transaction, isAnswered);
+  private void releaseCredit(TransactionState transaction, boolean isServed) {
+    credits.releaseCharges(transaction, isServed);
     admission.scheduleDrain();
   }
 

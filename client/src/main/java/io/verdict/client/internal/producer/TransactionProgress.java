@@ -33,6 +33,9 @@ final class TransactionProgress {
   /** The credit that the unanswered flushes hold. */
   final List<ProducerCredits.Charge> charges = new ArrayList<>(5);
 
+  /** When the latest flush took its credit. */
+  long chargeNanos;
+
   /** The writes that carry the commit request, until the shard acknowledges them. */
   List<Write> votingWrites = List.of();
 

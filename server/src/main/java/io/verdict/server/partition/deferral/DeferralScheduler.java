@@ -53,12 +53,23 @@ public final class DeferralScheduler {
 
   /** Moves a fixed ratio towards each sample, so that outliers weigh no more than other samples. */
   private static final class MedianEstimate {
-    private static final int STEP_DIVISOR = 64;
+    private static final int MIN_STEP_DIVISOR = 4;
+    private static final int MAX_STEP_DIVISOR = 64;
+
+    /** Rare samples move it further, so that it follows a load of few transactions as fast. */
+    private static final long RESPONSE_NANOS = 100_000_000;
 
     long nanos = 5_000_000;
+    private long updateNanos;
 
-    void addSample(long sampleNanos) {
-      nanos += Long.signum(sampleNanos - nanos) * (nanos / STEP_DIVISOR + 1);
+    void addSample(long sampleNanos, long nowNanos) {
+      long divisor =
+          Longs.constrainToRange(
+              RESPONSE_NANOS / Math.max(1, nowNanos - updateNanos),
+              MIN_STEP_DIVISOR,
+              MAX_STEP_DIVISOR);
+      updateNanos = nowNanos;
+      nanos += Long.signum(sampleNanos - nanos) * (nanos / divisor + 1);
     }
   }
 
@@ -80,11 +91,11 @@ public final class DeferralScheduler {
   }
 
   void recordOpenTime(long durationNanos) {
-    openTime.addSample(durationNanos);
+    openTime.addSample(durationNanos, loop.getMonotonicNanos());
   }
 
   public void recordWrite(long replicationNanos) {
-    replicationTime.addSample(replicationNanos);
+    replicationTime.addSample(replicationNanos, loop.getMonotonicNanos());
     availableCount = Math.min(availableCount + DEFERRALS_PER_WRITE, MAX_BURST_COUNT);
   }
 

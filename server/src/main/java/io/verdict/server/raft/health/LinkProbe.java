@@ -73,10 +73,6 @@ final class LinkProbe {
     return roundTrips.getPercentile(percentile);
   }
 
-  long getLatestRoundTripNanos() {
-    return lastRoundTripNanos;
-  }
-
   void runRound(long nowNanos) {
     Connection current = host.getAppendConnection(nodeId, groupId);
     if (current == null) {

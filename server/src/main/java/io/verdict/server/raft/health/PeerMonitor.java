@@ -63,11 +63,6 @@ public final class PeerMonitor {
     return getRoundTripNanos(nodeId, 50);
   }
 
-  /** Returns the latest round trip to {@code nodeId}, or 0 if there is none. */
-  public long getLatestRoundTripNanos(int nodeId) {
-    return getMaximum(nodeId, LinkProbe::getLatestRoundTripNanos);
-  }
-
   long getRoundTripNanos(int nodeId, int percentile) {
     return getMaximum(nodeId, probe -> probe.getRoundTripNanos(percentile));
   }

@@ -1,0 +1,38 @@
+package io.verdict.client.internal.producer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * The time from a commit's first write to its answer, both lately and without load. A credit time
+ * below the latter would reduce the throughput although no node is busy. Confined to the event
+ * loop.
+ */
+final class LatencyMonitor {
+  /** Weights follow the time, so that the many answers after a stall count as one. */
+  private static final double UNLOADED_NANOS = (double) MILLISECONDS.toNanos(1_000);
+
+  private static final double MAX_SAMPLE_WEIGHT = 0.125;
+
+  private long recentNanos;
+  private long unloadedNanos;
+  private long sampleNanos;
+
+  /** {@code maxUnloadedNanos} is 0 if a queue may have delayed the commit. */
+  void recordLatency(long latencyNanos, long maxUnloadedNanos, long nowNanos) {
+    recentNanos += (latencyNanos - recentNanos) / 2;
+    if (maxUnloadedNanos > 0) {
+      double weight =
+          Math.min(MAX_SAMPLE_WEIGHT, Math.max(0, nowNanos - sampleNanos) / UNLOADED_NANOS);
+      unloadedNanos += (long) (weight * (Math.min(latencyNanos, maxUnloadedNanos) - unloadedNanos));
+    }
+    sampleNanos = nowNanos;
+  }
+
+  long getRecentNanos() {
+    return recentNanos;
+  }
+
+  long getUnloadedNanos() {
+    return unloadedNanos;
+  }
+}
