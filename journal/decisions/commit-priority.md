@@ -23,6 +23,8 @@ reads for a replica that is being added, and compaction's reads.
 | Exempt a watch's first disk read | Four replays of 2,000 partitions would start with 8,000 of them |
 | Control by the commits' replication time | It would be a second measure of load, which disk stalls and network delay would move |
 
+Since release 0.5.0, bulk writes and a voter's catch-up also follow [the disk's queue](disk-queue.md).
+
 ## Measurements
 
 One controller, three brokers and the load shared four cores, at 5,000 checkouts per second. Each cell is the range of the per-second p99, from one run.

@@ -67,7 +67,7 @@ All 21 are now caught.
 
 A checkpoint synced its segments in turn, so that a WAL fsync queued behind at most one. But the WAL must hold two checkpoints'
 growth, so a broker with 1,000 segments and 6 ms per fsync cannot take more than 77 MB/s at a 3 GiB heap, and then refuses writes.
-`SegmentSyncer` now uses eight threads once half of the WAL's limit is used, and still one before that.
+`SegmentSyncer` now uses eight threads once half of the WAL's limit is used, and still one before that. Since release 0.5.0 it also [spreads its syncs](disk-queue.md).
 
 Three brokers with 1,222 partitions and 400 MiB heaps, which reach that limit on 8 cores, in a closed loop. One pair on each of two machines:
 
