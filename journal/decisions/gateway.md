@@ -62,7 +62,7 @@ The gateway was also compared with direct writes in the compact setup, with a sw
 | 3 loops, peak | 104,200; 117,500 | 140 / 234; 109 / 189 | 159; 154 | 63; 39 | 5.7; 2.4 |
 
 So direct writes still pay below the peak, and the gateway saves the servers nothing even there. Its 8 to 13% come from the producers' CPU, which counts only where they share the brokers' machine.
-A choice by load was not built, since it would add a hop when a failure's backlog looks like load. `max.leader.connections=0` selects the gateway.
+A choice by the brokers' load was not built, since it would add a hop when a failure's backlog looks like load. [The load of the producers' own event loop](producer-costs.md) now chooses. `max.leader.connections=0` selects the gateway.
 
 ## What it costs
 
@@ -88,7 +88,7 @@ An idle producer sent 8 to 9 packets a second, which was 4,700 per broker with 1
 A producer with few commits also probed both for most commits, since its gateway had been silent before the request began.
 
 The standby can win only against an answer that takes over 150 ms. So a routine probe now goes to the active gateway alone. Both are probed when that answer is 100 ms late or
-leaves the evidence stale, when a request and the silence are both 50 ms old, and every 5 s. A call report shares a probe's packet.
+leaves the evidence stale, when a request and the silence are both [50 to 250 ms](producer-costs.md) old, and every 5 s. A call report shares a probe's packet.
 The remaining 1.7 probes a second follow from the refusal limit of 2.4 s: evidence that is renewed later would not outlast an election.
 
 ## One retry mechanism

@@ -86,6 +86,16 @@ An independent tester checked each.
 Seed 80000676 failed at 79b4eaa because the simulator dropped a controller's key stores when its directory id was renewed, whereas a real node keeps `state/`.
 The simulator now drops them only when the logs are set aside. No check changed.
 
+## Three tests that depended on their seed
+
+A change of [the producer's timers](../../decisions/producer-costs.md) shifted the simulator's random numbers. Each test keeps its assertions and its seed. The counts are failures in 20 seeds.
+
+| Test | Before the timers; after; with the change | Cause | Change |
+|---|---|---|---|
+| `LostIntervalTest.coversTheCommitsBeforeARollbackThatIsReportedLate` | 5; 8; 0 | Only a new connection repeats the dropped report, and the client did not always open one | It resets the client's connections |
+| `ShardFailoverTest.backlogOfAFailoverNeedsNoFurtherRoundTrip` | 9; 12; 0 | The answers waited for a handshake if the random gateway was on a loop without votes. That delay remains in the product | The controllers connect to all loops first |
+| `SequenceBudgetTest.fullBudgetStopsOnlyTheNewPartitionAndLetsItsRetryCommitOnce` | 0; 4; 0 | The blocked write committed at once, apparently before a follower had applied the write that fills the budget | It waits 500 ms instead of 200 ms before that write |
+
 ## The independent check, repeated
 
 `BROKER_COUNT=3 DURATION_SECONDS=300 independent-check/run-faults crashes DIR --rate 60 --threads 60 --partitions 9` ran once, shortly before the release, on a busy machine. It passed, and
