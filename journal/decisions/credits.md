@@ -1,5 +1,7 @@
 # Credits
 
+This is the rule of release 0.4.0. Release 0.5.0 keeps its accounts, pool and transport, and [replaces the rest](credit-feedback.md).
+
 ## Problem
 
 Release 0.3.0 [inferred overload from latency](overload.md). It counted calls and never bytes, and let every producer keep 64 calls. With hedged calls or

@@ -63,3 +63,8 @@ A limit of 20 seeds would move that point to 9%, but would fail for 4% of the co
 
 A reviewer planted regressions in the credit rule. Both tests caught 15% and 50% more earned credit, and neither can tell smaller changes from chance. The replacement is weaker below a share of 10% of failing seeds.
 On the reviewer's advice, at most 5 seeds may exceed 500 ms after the overload's first two seconds, and each seed's later seconds are bounded. That bound is 1,500 ms instead of the proposed 1,000 ms, because release 0.4.0 has reached 960 ms within 80 seeds.
+
+## After the new credit rule
+
+With [that rule](../../decisions/credit-feedback.md), 7 of the 200 seeds exceed 500 ms after the first second, and 1 after the second. The original limit, which includes the onset, is missed by 15 seeds instead of a third.
+A strict test of three seeds would therefore still fail for one commit in five, so the test keeps its 200 seeds and its limits.
