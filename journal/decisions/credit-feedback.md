@@ -30,7 +30,21 @@ The floor of 1.5 s and the cap of 525 ms plus four round trips stay, because `Co
 
 ## Results
 
-REAL
+**The final form has not run on real processes.** These are three alternating runs of an earlier form on `medium`, in memory, together with that day's other changes.
+It lacked the later limits on one producer's share.
+
+| Case | Release 0.4.0 | Earlier form |
+|---|---|---|
+| `disturbances`: checkout p99, s | 12.0, 2.8, 6.2 | 3.1, 3.0, 3.0 |
+| Its failed checkouts | 2,158, 0, 0 | 64, 60, 217 |
+| Its refusals, millions | 2.95, 0.93, 1.21 | 1.56, 1.58, 1.66 |
+| Refusals at its broker's kill | 0 in the good runs | 1,484 to 5,480 |
+| 200,000/s offered: commits/s | 69,200, 73,400, 73,000 | 74,700, 75,200, 73,300 |
+| Its commit p99, ms | 559, 601, 607 | 530, 614, 553 |
+
+**So the stall with impatient callers became predictable, but not better than the old rule's good runs.** Single runs of earlier forms on three cores gave these figures.
+Twice the capacity committed 31,600/s at a commit p99 of 450 ms. A sale from 300 to 27,000/s failed no checkout, with 29 refusals.
+A stall and a handover without hedged calls had no refusal for overload in one run, and 55,000 in the next.
 
 In the load simulator, with `small` unless stated:
 
@@ -73,6 +87,8 @@ Each change was added to the previous ones, so these are not independent gains. 
 ## What stands in the way
 
 - **The first two seconds after a stall of all nodes are inefficient.** Brokers then had iterations of up to 1 s, and committed 3,000 to 19,000/s instead of 30,000/s. Callers that hedge after 1 s double the load meanwhile, and must be refused.
+- **Hedged calls are a surge, so half of those refusals come during the stall.** Retries then compete at random, and a few lose until their timeout; that cause is inferred. Refusing nothing during a general stall was not tried.
+- **The refusals at a broker's kill are new, and unexplained.** A small producer's Poisson arrivals may pass for a surge.
 - **A stall of 2 s can outlast a producer's lease,** which refuses calls with `NO_QUORUM`, as promise 7 requires.
 - **Cold nodes lack capacity, which no credit rule adds.** The expected failures for cold starts and starved controllers remain.
 - **A saturated client loop is reported by nobody.** Only the cap of 525 ms plus four round trips bounds it. The rule has not run with 10,000 real producers.
