@@ -70,7 +70,8 @@ Reports now carry a `WorkRate`: the messages that the loops handle, and the clie
 | Per message **and** per byte, it needs 1.5 times the proven CPU time | A higher load lowers both, through larger batches. One sum would need weights for small and large records |
 | That has lasted 0.5 s on a broker, or 3 s on a controller, net of the interruptions | An election repeats all pending commits, and a new leader starts slowly |
 
-The limits on demotions apply as before. A broker then gets the full backoff, and for a minute its CPU time proves no load. A node of release 0.4 reports no work, and is excused as before.
+The limits on demotions apply as before, and no peer may be in its backoff or have had a brief fault within a minute. Without that, a load that followed the leaderships moved a partition three times in `PartitionLeadershipTest`, with some random draws.
+A demoted broker gets the full backoff, and for a minute its CPU time proves no load. A node of release 0.4 reports no work, and is excused as before.
 
 Real processes: 3 controllers, 3 brokers and the load on five cores, at 10,000 checkouts/s. A patched event loop spun for a multiple of each iteration's CPU time, first on one broker and 10 s later on one controller.
 The cells are the p99 of single seconds in ms, against 20 to 60 before the fault. Every check passed.

@@ -201,9 +201,17 @@ final class ImpairmentDetector {
       return peers.isEmpty()
           || peers.stream().anyMatch(peer -> !peer.service.hadBriefFault(nowNanos));
     }
+    // Costly requests look like a slow processor, and follow the leaderships of a demoted peer.
+    boolean hasSlowProcessor =
+        provenLoad.findSlowProcessor(nodeId, table) != null
+            && peers.stream()
+                .allMatch(
+                    peer ->
+                        peer.service.isBackoffOver(nowNanos)
+                            && !peer.service.hadBriefFault(nowNanos));
     return (cause != Cause.SLOW
             || (session.service.isConfirmed(nowNanos) && !provenLoad.isBusy(nodeId, table))
-            || provenLoad.findSlowProcessor(nodeId, table) != null)
+            || hasSlowProcessor)
         && peers.stream()
             .anyMatch(
                 peer ->
