@@ -182,3 +182,48 @@ These are [the final runs](separate-machines.md#questions-for-release-040): the 
 **What stands in the way.** Under `failures`, the best run is within 1.8 times the limit at the p50 and 1.4 times at the p99. The two runs differ little in the shard's stages.
 They differ in the fetch, the answer and the wait for earlier transactions, which is where a broker or a load machine without CPU shows. One such machine still delays most checkouts, since its open transactions hold back nearly all partitions.
 Without faults the path is nine times its limit. Every stage is slow by a similar factor, while the event loops are idle for most of the time, which points to the wake-ups and the tunnel of each hop.
+
+## Before the speed work of release 0.5.0
+
+Commit c8978050 ran on one machine of 32 vCPUs with JDK 25, once per column, and every history check passed. The nodes and the load share that machine, so its cores stand for all machines.
+The sale is `workloads/compact-sale`, and its cores are those of its last 18 s, at 90,000/s. The peak is `workloads/peak` after 25 s.
+
+**The limits.** That of `failures` is counted above. The others are those of a prototype between real JVMs, which batches every hop and has the same messages and fsyncs but no logic: 6 ms at 40,000/s, and 30 ms and 23 µs at 200,000/s.
+
+| | `failures`, 5+60, disk | Sale, 3+6, disk | Sale, in memory | Peak, in memory |
+|---|---|---|---|---|
+| Limit of the p50; of the p99, ms | 240; 500 | 6 to 30 | 6 to 30 | 30 |
+| **p50; p90; p99; p99.9, ms** | **381; 490; 663; 926** | **26; 61; 158; 233** | **17; 30; 77; 184** | **87; 113; 143; 171** |
+| Commits per second; refusals | 39,600; 0 | 89,000; 1,464 | 89,000; 0 | 165,300; 0 |
+| Server CPU; load CPU, µs | 467; 128 | 180; 108 | 177; 116 | 101; 56 |
+| **Stages: typical / slowest 1%, ms** | | | | |
+| In the application and the client | 2 / 52 | 1 / 8 | 1 / 2 | 1 / 1 |
+| To the slowest partition | 45 / 48 | 4 / 25 | 3 / 19 | 12 / 21 |
+| Its replication | 75 / 132 | 6 / 43 | 3 / 23 | 21 / 29 |
+| The vote | 38 / 53 | 2 / 15 | 1 / 8 | 8 / 15 |
+| The shard | 78 / 80 | 4 / 9 | 3 / 7 | 5 / 6 |
+| The push, or the answer | 37 / 59 | 2 / 27 | 1 / 10 | 6 / 12 |
+| Waiting for earlier transactions | 27 / **231** | 3 / 40 | 1 / 25 | 15 / 33 |
+| The fetch | 78 / 70 | 5 / 29 | 4 / 18 | 21 / 38 |
+| **Cores** | | | | |
+| Computing (user time) | 17.5 | 14.3 | 15.3 | 17.3 |
+| Sending and writing (system time and interrupts) | 6.9 | 7.0 | 6.3 | 8.2 |
+| Idle, waiting for the disk | 2.3 | 2.7 | 0 | 0 |
+| Idle, waiting for messages | 5.2 | 7.9 | 10.3 | 6.4 |
+| Nodes' loops: running; waiting for a processor | 13.8; 7.5 | 11.0; 1.3 | 11.3; 0.8 | 13.7; 1.2 |
+| Producers' eight loops, running | 4.0 | 5.3 | 5.4 | 7.4 |
+| The disk, MB/s; packets per second | 471; 389,000 | 887; 568,000 | 1; 584,000 | 0; 806,000 |
+
+**Why the last were last.** Under `failures` they waited for others: for earlier transactions that a failed node held open. The storm's first second, which that run does not measure, committed half of its arrivals.
+In the sale, the disk doubles the p99. At the peak, the brokers' twelve loops and the producers' eight each run over 90% of the time, so the idle cores only lack threads.
+
+**The sale's failures did not reproduce** with `bench` on this machine, whose processors are faster than the testers'. Three other cases did, on 5+12 nodes in memory, and alike for release 0.4.0 and c8978050:
+
+| Case | 0.4.0, two runs | c8978050, two runs |
+|---|---|---|
+| `disturbances`: p99; failed checkouts; refusals | 9.6 s; 2,556; 2.5 million. Unbounded; 33,664; 8.5 million | 6.9 s; 1; 1.2 million. Unbounded; 61,555; 8.6 million |
+| 200,000/s offered: commits per second; commit p99 | 69,900; 606 ms. 63,800; 572 ms | 76,700; 578 ms. 73,300; 559 ms |
+| `many-producers-bursts`: failed checkouts; `UNKNOWN` | 59,644; 26. 513,394; 0 | 156,287; 9. The second run timed out |
+
+The host withheld 2 to 3 cores from the second pair, and 7 from a third, which timed out. The stall of 2 s caused nearly all refusals of `disturbances`. The first burst lowered the throughput below the steady rate
+for the rest of the run, while the load took 13.5 cores. So the work went to the credits, the disk's queue, cold code in failovers, the cost of a waiting producer, and the brokers' loops.
