@@ -93,7 +93,7 @@ public enum Setting {
       "The number of brokers from which gateways [merge writes through relays](architecture.md#large-clusters). That saves packets, and adds a hop."),
   CATCH_UP_RATE_MIB(
       "64",
-      "The MiB per second that each event loop reads from disk for replicas that are behind. The copy of a shard's store gets twice as much. A controller that a quorum waits for is not limited."),
+      "The most MiB per second that each event loop reads from disk for replicas that are behind. The rate falls while that loop's commits wait for the disk. The copy of a shard's store gets twice as much. A replica that a quorum waits for is not limited."),
   FAULT_INJECTION_ENABLE(
       "false", "Lets clients inject faults, including the loss of all data. For tests only."),
   STATE_LOG_RETENTION_BYTES(
