@@ -42,6 +42,7 @@ final class ListenerConfigurer
   ListenerConfigurer(ListableBeanFactory beans, Set<String> unmanagedIds) {
     this.beans = beans;
     this.unmanagedIds = unmanagedIds;
+    RollbackGuard.enableGuard();
   }
 
   @Override
@@ -66,8 +67,6 @@ final class ListenerConfigurer
   public void start() {
     isContextStarted = true;
     streamContainers().forEach(this::configureContainer);
-    listSingletons(VerdictProducerFactory.class)
-        .forEach(VerdictProducerFactory::enableRollbackGuard);
   }
 
   @Override

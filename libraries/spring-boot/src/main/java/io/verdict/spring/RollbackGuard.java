@@ -20,6 +20,12 @@ final class RollbackGuard {
 
   private static final ThreadLocal<State> STATE = ThreadLocal.withInitial(() -> State.SETTLED);
 
+  /**
+   * Is static because no context knows a producer factory that is no bean. It is never reset,
+   * because a container that is no bean outlives its context.
+   */
+  private static volatile boolean isEnabled;
+
   private enum State {
     /** {@link ListenerConfigurer} has checked the thread's container. */
     EXEMPT,
@@ -43,6 +49,11 @@ final class RollbackGuard {
 
   private RollbackGuard() {}
 
+  /** Requires a {@link ListenerConfigurer}, which exempts the containers that it knows. */
+  static void enableGuard() {
+    isEnabled = true;
+  }
+
   static void exemptThread() {
     STATE.set(State.EXEMPT);
   }
@@ -57,7 +68,7 @@ final class RollbackGuard {
   @SuppressWarnings("unchecked") // The proxy has the target's type arguments.
   static <K, V> Producer<K, V> guardProducer(Supplier<Producer<K, V>> createProducer) {
     String groupId = KafkaUtils.getConsumerGroupId();
-    if (groupId == null || STATE.get() == State.EXEMPT || !isListenerTransaction()) {
+    if (!isEnabled || groupId == null || STATE.get() == State.EXEMPT || !isListenerTransaction()) {
       return createProducer.get();
     }
     if (STATE.get() == State.UNSETTLED) {

@@ -11,8 +11,6 @@ import org.springframework.util.ReflectionUtils;
 
 /** A producer factory whose transactional producers are native. The others remain Kafka's. */
 public class VerdictProducerFactory<K, V> extends DefaultKafkaProducerFactory<K, V> {
-  private volatile boolean guardsRollbacks;
-
   public VerdictProducerFactory(Map<String, Object> properties) {
     super(properties);
   }
@@ -34,24 +32,14 @@ public class VerdictProducerFactory<K, V> extends DefaultKafkaProducerFactory<K,
     return replacement;
   }
 
-  /** Requires a {@link ListenerConfigurer}, which exempts the containers that it knows. */
-  void enableRollbackGuard() {
-    guardsRollbacks = true;
-  }
-
   @Override
   public Producer<K, V> createProducer(@Nullable String transactionIdPrefix) {
-    return guardsRollbacks
-        ? RollbackGuard.guardProducer(() -> super.createProducer(transactionIdPrefix))
-        : super.createProducer(transactionIdPrefix);
+    return RollbackGuard.guardProducer(() -> super.createProducer(transactionIdPrefix));
   }
 
   @Override
   public ProducerFactory<K, V> copyWithConfigurationOverride(Map<String, Object> overrides) {
-    VerdictProducerFactory<K, V> copy =
-        replaceFactory(super.copyWithConfigurationOverride(overrides));
-    copy.guardsRollbacks = guardsRollbacks;
-    return copy;
+    return replaceFactory(super.copyWithConfigurationOverride(overrides));
   }
 
   @Override

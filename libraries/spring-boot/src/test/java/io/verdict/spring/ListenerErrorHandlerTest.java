@@ -45,6 +45,7 @@ import org.springframework.beans.factory.InitializingBean;
 import org.springframework.kafka.annotation.KafkaListener;
 import org.springframework.kafka.annotation.RetryableTopic;
 import org.springframework.kafka.core.KafkaTemplate;
+import org.springframework.kafka.core.ProducerFactory;
 import org.springframework.kafka.listener.CommonErrorHandler;
 import org.springframework.kafka.listener.ConcurrentMessageListenerContainer;
 import org.springframework.kafka.listener.ContainerProperties;
@@ -456,7 +457,7 @@ class ListenerErrorHandlerTest {
 
   @Test
   void skipsNoRecordInAConstructedContainerWithVerdictsProcessor() throws InterruptedException {
-    var container = constructContainer();
+    var container = constructContainer(useVerdictProducers());
     container.setAfterRollbackProcessor(new VerdictAfterRollbackProcessor<>());
     container.start();
     fixture.waitForInputEnd();
@@ -466,7 +467,36 @@ class ListenerErrorHandlerTest {
 
   @Test
   void skipsNoRecordInAConstructedContainerWithTheDefaultProcessor() throws InterruptedException {
-    var container = constructContainer();
+    assertStopsAtTheFirstRollback(constructContainer(useVerdictProducers()));
+  }
+
+  @Test
+  void skipsNoRecordInAConstructedContainerWhoseProducerFactoryIsNoBean()
+      throws InterruptedException {
+    assertStopsAtTheFirstRollback(constructContainer(useProducers(fixture.verdictProducers)));
+  }
+
+  @Test
+  void skipsNoRecordInAConstructedContainerWhoseProducerFactoryIsAnEarlyCopy()
+      throws InterruptedException {
+    useVerdictProducers();
+    // The copy is of the base class. Its producer is replaced before it connects.
+    fixture.verdictProducers.addPostProcessor(
+        producer -> {
+          producer.close();
+          return fixture.createUninitializedProducer();
+        });
+    ProducerFactory<Object, Object> copy =
+        fixture.verdictProducers.copyWithConfigurationOverride(
+            Map.of(
+                "bootstrap.servers", "127.0.0.1:9092",
+                "key.serializer", StringSerializer.class,
+                "value.serializer", StringSerializer.class));
+    assertStopsAtTheFirstRollback(constructContainer(useProducers(copy)));
+  }
+
+  private void assertStopsAtTheFirstRollback(MessageListenerContainer container)
+      throws InterruptedException {
     container.start();
     while (container.isRunning() && !fixture.outputValues.contains("order-2")) {
       Thread.sleep(10);
@@ -485,10 +515,10 @@ class ListenerErrorHandlerTest {
     assertThat(fixture.outputValues).containsExactly("order-0", "order-2");
   }
 
-  private ConcurrentMessageListenerContainer<Object, Object> constructContainer() {
+  private ConcurrentMessageListenerContainer<Object, Object> constructContainer(KafkaTransactionManager<Object, Object> transactionManager) {
     var properties = new ContainerProperties(TOPIC);
     properties.setGroupId(LISTENER_ID);
-    properties.setKafkaAwareTransactionManager(useVerdictProducers());
+    properties.setKafkaAwareTransactionManager(transactionManager);
     properties.setMessageListener((MessageListener<?, ?>) createProcessor(abort)::accept);
     fixture.startContext();
     return new ConcurrentMessageListenerContainer<>(
@@ -498,8 +528,12 @@ class ListenerErrorHandlerTest {
   private KafkaTransactionManager<Object, Object> useVerdictProducers() {
     fixture.context.registerBean(
         "guardedProducers", VerdictProducerFactory.class, () -> fixture.verdictProducers);
-    template = new KafkaTemplate<>(fixture.verdictProducers);
-    return new KafkaTransactionManager<>(fixture.verdictProducers);
+    return useProducers(fixture.verdictProducers);
+  }
+
+  private KafkaTransactionManager<Object, Object> useProducers(ProducerFactory<Object, Object> producers) {
+    template = new KafkaTemplate<>(producers);
+    return new KafkaTransactionManager<>(producers);
   }
 
   @Test

@@ -128,8 +128,13 @@ final class ListenerFixture implements AutoCloseable {
   }
 
   private MockProducer<Object, Object> createProducer() {
-    var producer =
-        new MockProducer<Object, Object>(
+    MockProducer<Object, Object> producer = createUninitializedProducer();
+    producer.initTransactions();
+    return producer;
+  }
+
+  MockProducer<Object, Object> createUninitializedProducer() {
+    return new MockProducer<>(
             true, null, (topic, key) -> new byte[0], (topic, value) -> new byte[0]) {
           @Override
           public void beginTransaction() {
@@ -147,8 +152,6 @@ final class ListenerFixture implements AutoCloseable {
             super.commitTransaction();
           }
         };
-    producer.initTransactions();
-    return producer;
   }
 
   /** A {@link MockConsumer} discards what it has returned, so each poll adds the records again. */
