@@ -503,6 +503,63 @@ class MetadataRecoveryTest {
   }
 
   @Test
+  void deliversTheRecordsOfAnImportedBrokerWhoseCommitMarkerIsInAnotherPartition()
+      throws IOException {
+    Findings findings = importBrokerWithoutMarker(/* marksOtherPartition= */ true);
+
+    assertThat(countTopicRecords("other")).isEqualTo(2 * RECORD_COUNT + 1);
+    assertThat(countTopicRecords("__recovered-1")).isEqualTo(RECORD_COUNT + 1);
+    assertThat(findings.undeliveredBatches()).isEmpty();
+  }
+
+  @Test
+  void listsTheRecordsOfAnImportedBrokerWhoseCommitTheEarlierRecoveryAborted() throws IOException {
+    Findings findings = importBrokerWithoutMarker(/* marksOtherPartition= */ false);
+
+    assertThat(countTopicRecords("other")).isEqualTo(2 * RECORD_COUNT);
+    assertThat(countTopicRecords("__recovered-1")).isEqualTo(RECORD_COUNT);
+    assertThat(findings.undeliveredBatches())
+        .flatExtracting(Findings.UndeliveredBatch::recordKeys)
+        .containsExactly("lost-order");
+  }
+
+  /** A recovery loses a commit to two brokers, and excludes one, which lacks the marker. */
+  private Findings importBrokerWithoutMarker(boolean marksOtherPartition) throws IOException {
+    SimulatedNode broker = scenario.cluster.getHosts(createTopicWithRecords("single", 1)).get(0);
+    SimulatedNode otherBroker =
+        scenario.cluster.getHosts(createTopicWithRecords("other", 1)).get(0);
+    assertThat(otherBroker).isNotEqualTo(broker);
+    getSurvivor().killProcess();
+    scenario.runFor(Duration.ofSeconds(5));
+    VerdictProducer<String, String> producer = openProducer();
+    Transaction transaction = producer.beginTransaction();
+    producer.sendRecord(transaction, new ProducerRecord<>("single", 0, "lost-order", "order"));
+    producer.sendRecord(transaction, new ProducerRecord<>("other", 0, "lost-other", "order"));
+    assertThat(waitFor(producer.commitTransactionAsync(transaction))).isInstanceOf(Committed.class);
+    broker.losePower();
+    if (marksOtherPartition) {
+      scenario.runFor(Duration.ofSeconds(5));
+      commitRecords("other");
+    } else {
+      otherBroker.losePower();
+    }
+    loseControllerMajority();
+    new SimulatedRecovery(scenario).recoverCluster(List.of(broker));
+    if (!marksOtherPartition) {
+      scenario.runFor(Duration.ofSeconds(30));
+      commitRecords("other");
+    }
+
+    Findings findings = new SimulatedRecovery(scenario).importBroker(broker);
+    scenario.runFor(Duration.ofSeconds(30));
+    return findings;
+  }
+
+  private int countTopicRecords(String topic) {
+    return new OutcomeClients(scenario).countRecords(getGroupId(topic));
+  }
+
+  @Test
   void refusesToImportABrokerOfTheCurrentGeneration() {
     createTopicWithRecords("current", 3);
 

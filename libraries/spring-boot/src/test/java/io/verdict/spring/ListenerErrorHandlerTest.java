@@ -515,7 +515,8 @@ class ListenerErrorHandlerTest {
     assertThat(fixture.outputValues).containsExactly("order-0", "order-2");
   }
 
-  private ConcurrentMessageListenerContainer<Object, Object> constructContainer(KafkaTransactionManager<Object, Object> transactionManager) {
+  private ConcurrentMessageListenerContainer<Object, Object> constructContainer(
+      KafkaTransactionManager<Object, Object> transactionManager) {
     var properties = new ContainerProperties(TOPIC);
     properties.setGroupId(LISTENER_ID);
     properties.setKafkaAwareTransactionManager(transactionManager);
@@ -531,7 +532,8 @@ class ListenerErrorHandlerTest {
     return useProducers(fixture.verdictProducers);
   }
 
-  private KafkaTransactionManager<Object, Object> useProducers(ProducerFactory<Object, Object> producers) {
+  private KafkaTransactionManager<Object, Object> useProducers(
+      ProducerFactory<Object, Object> producers) {
     template = new KafkaTemplate<>(producers);
     return new KafkaTransactionManager<>(producers);
   }

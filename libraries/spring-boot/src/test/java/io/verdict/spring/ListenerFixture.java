@@ -135,23 +135,21 @@ final class ListenerFixture implements AutoCloseable {
 
   MockProducer<Object, Object> createUninitializedProducer() {
     return new MockProducer<>(
-            true, null, (topic, key) -> new byte[0], (topic, value) -> new byte[0]) {
-          @Override
-          public void beginTransaction() {
-            throwFailure(beginFailure.get());
-            super.beginTransaction();
-          }
+        true, null, (topic, key) -> new byte[0], (topic, value) -> new byte[0]) {
+      @Override
+      public void beginTransaction() {
+        throwFailure(beginFailure.get());
+        super.beginTransaction();
+      }
 
-          @Override
-          public void commitTransaction() {
-            throwFailure(commitFailure.get());
-            uncommittedRecords().forEach(record -> outputValues.add(record.value()));
-            uncommittedOffsets()
-                .values()
-                .forEach(offsets -> addOffsets(offsets, transactionOffsets));
-            super.commitTransaction();
-          }
-        };
+      @Override
+      public void commitTransaction() {
+        throwFailure(commitFailure.get());
+        uncommittedRecords().forEach(record -> outputValues.add(record.value()));
+        uncommittedOffsets().values().forEach(offsets -> addOffsets(offsets, transactionOffsets));
+        super.commitTransaction();
+      }
+    };
   }
 
   /** A {@link MockConsumer} discards what it has returned, so each poll adds the records again. */

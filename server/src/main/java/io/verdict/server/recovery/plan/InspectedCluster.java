@@ -115,6 +115,11 @@ public final class InspectedCluster {
     return new OutcomeSettler(listNodes(), shards);
   }
 
+  /** For imported replicas, the markers of the imported nodes count too. */
+  OutcomeSettler createImportSettler() {
+    return new OutcomeSettler(listNodesWithImported(), /* shards= */ Map.of());
+  }
+
   List<GroupReplicas> listLostShards() {
     return IntStream.range(0, getFounding().shardCount())
         .mapToObj(shard -> getGroup(GroupIds.getShardGroupId(shard)))

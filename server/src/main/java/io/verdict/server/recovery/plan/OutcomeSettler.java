@@ -111,8 +111,19 @@ public record OutcomeSettler(List<NodeSummary> nodes, Map<Integer, LostShard> sh
   }
 
   /**
-   * Returns the batches of an imported replica's open transactions, unless a marker of this
-   * generation shows the outcome. The earlier recovery may have lost their commits.
+   * Returns an imported replica's open transactions that have a commit marker on some node. The
+   * earlier recovery may have lost their commits, so the shards cannot settle them.
+   */
+  List<TransactionId> listCommittedIds(ReplicaSummary replica) {
+    Set<TransactionId> markedIds = listMarkedIds(PartitionEntries.Marker::committed);
+    return requireNonNull(replica.partition()).openIds().stream()
+        .filter(markedIds::contains)
+        .toList();
+  }
+
+  /**
+   * Returns the batches of an imported replica's other open transactions. An abort marker excludes
+   * none, because the earlier recovery has aborted the commits that it lost.
    *
    * @param newGroupId the group as which {@code replica} continues
    */
@@ -123,7 +134,7 @@ public record OutcomeSettler(List<NodeSummary> nodes, Map<Integer, LostShard> sh
       UUID clusterId,
       ClusterMetadata metadata) {
     Set<TransactionId> ids = new HashSet<>(requireNonNull(replica.partition()).openIds());
-    ids.removeAll(listMarkedIds(marker -> true));
+    listCommittedIds(replica).forEach(ids::remove);
     return importedNode.outcomes().batches().stream()
         .filter(
             batch -> batch.groupId() == replica.groupId() && ids.contains(batch.transactionId()))

@@ -255,14 +255,19 @@ final class PartitionPlanner {
         addRecoveredTopic(
             topicId, IntStream.range(firstGroupId, firstGroupId + replicas.size()).toArray());
     PartitionChanges changes = new PartitionChanges();
+    OutcomeSettler settler = cluster.createImportSettler();
     for (int index = 0; index < replicas.size(); index++) {
       ReplicaSummary replica = replicas.get(index);
       int groupId = firstGroupId + index;
       importedReplicasByGroupId.put(groupId, replica);
       int epoch = Math.toIntExact(replica.currentTerm() + 1);
       int[] nodeIds = {replica.getNodeId()};
-      edits.moveReplica(
-          replica, groupId, epoch, createEntries(topic, epoch, listRecoveryEntries(replica)));
+      List<ControlEntry> entries = new ArrayList<>(listRecoveryEntries(replica));
+      List<TransactionId> committedIds = settler.listCommittedIds(replica);
+      if (!committedIds.isEmpty()) {
+        entries.add(new ControlEntry.Markers(committedIds, /* aborted= */ List.of()));
+      }
+      edits.moveReplica(replica, groupId, epoch, createEntries(topic, epoch, entries));
       changes.setReplicas(groupId, nodeIds, nodeIds, List.of());
       changes.setLeader(groupId, replica.getNodeId(), /* incarnationId= */ 0, epoch);
       unknownPartitions.add(

@@ -126,10 +126,11 @@ public final class RecoveryPlanner {
     ClusterMetadata metadata = draft.getImage();
     List<UndeliveredBatch> batches =
         new ArrayList<>(settler.listUndeliveredBatches(clusterId, metadata));
+    OutcomeSettler importSettler = cluster.createImportSettler();
     importedReplicasByGroupId.forEach(
         (groupId, replica) ->
             batches.addAll(
-                settler.listUndeliveredBatches(
+                importSettler.listUndeliveredBatches(
                     cluster.getImportedNode(replica.getNodeId()),
                     replica,
                     groupId,
