@@ -15,12 +15,12 @@
 
 The positions end with their instance. And if the new primary crashes before the resolver has seen it, it reports the end of that recovery as the promotion's position. Both hid a loss.
 
-- **Fix:** every failover raises a `DatabaseFailoverException` (`FailoverReporter`). An idempotency key of the database's id and timeline records that alert, because the database could lose any such record. A key of the next timeline reveals a return to the former primary.
+- **Fix:** every failover raises a `DatabaseFailoverException` (`FailoverReporter`). Idempotency keys record that alert, because the database could lose any such record.
   The alert precedes the key's commit, and a refused lookup counts as a missing key, so a failure repeats the alert instead of losing it.
 - **Rejected:** a record with the WAL position in each commit, which would name the rows. It needs a topic, a consumer and a producer without the application's serializers, and adds a write to every checkout.
   A key for each megabyte of the WAL, as a high-water mark, because the megabyte of the promotion is always ambiguous under load.
 - **Cost:** the alert names no rows, and also fires after a synchronous failover and at the first use of a database that was ever promoted.
-- **Not covered:** a second standby that is promoted to a timeline whose number was already reported.
+- **Follow-up:** the first keys named only the timeline, so [a repeated failover was silent](repeated-failover-is-silent.md).
 - **Test:** `alertsIfAFailoverLosesTheRowOfAnInstanceThatHasEnded`, and the script `jdbc-failover-is-silent-after-instance-ended`.
 
 ## Without the WAL functions

@@ -12,9 +12,9 @@
 - **Follow-up:** the reset first [dropped custom parameters](reset-drops-custom-parameter.md).
 - **Test:** `JdbcCommitterIT.passesNoConnectionStateToTheNextCall`.
 
-## A cheaper reset
+## A cheaper reset, which failed
 
-`InitialState` now sends the parts of `DISCARD ALL` and the initial settings in one round trip, and keeps the driver's prepared statements. It runs `DEALLOCATE ALL` only after a call has used SQL's `PREPARE`.
+Commit a7d8de74 sent the parts of `DISCARD ALL` and the initial settings in one round trip, and kept the driver's prepared statements. That [committed a wrong row](cached-statement-inherits-state.md) and was reverted. It ran `DEALLOCATE ALL` only after a call has used SQL's `PREPARE`.
 `JdbcBenchmark` ran as above, with each version of the library on the same client and cluster. Each column has four alternating runs of 6 s, of which the first warmed up the cluster.
 
 | | 0.4.0, without a reset | `DISCARD ALL` | One round trip |
@@ -22,7 +22,7 @@
 | Checkouts per second | 863, 2,105, 1,896, 2,136 | 875, 1,113, 1,270, 1,431 | 1,519, 1,265, 1,639, 1,402 |
 | PostgreSQL's CPU time for each, in µs | 454, 377, 433, 362 | 782, 734, 698, 710 | 529, 643, 562, 608 |
 
-That wins back under half of the cost. The machine was busy, so the CPU time is the steadier figure. Two further steps were rejected as unsafe:
+That won back under half of the cost. The machine was busy, so the CPU time is the steadier figure. Two further steps were rejected as unsafe:
 
 - A reset in the round trip before the prepare would release the call's advisory locks before its row is visible.
 - A wrapped data source still gets a connection for each call, because its [custom parameters](reset-drops-custom-parameter.md) cannot be listed. It only no longer reads `pg_settings`.

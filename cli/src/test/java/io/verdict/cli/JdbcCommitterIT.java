@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
@@ -41,6 +42,7 @@ import javax.sql.XAConnection;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -55,6 +57,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.xa.PGXADataSource;
 
 /** After each test, the rows of PostgreSQL must equal the records, with one for each key. */
@@ -215,6 +218,36 @@ class JdbcCommitterIT {
         checkConnectionStates(committer, 1);
       }
     }
+  }
+
+  /** The driver names a statement at its fifth execution, and parsing converts its literals. */
+  @Test
+  void passesNoTimeZoneToTheNextCallThroughAPreparedStatement() throws SQLException {
+    database.runSql("CREATE TABLE deadlines (zone text, due timestamptz)");
+
+    try (var committer = checkout.openDirectCommitter(checkout.dataSource)) {
+      for (int index = 0; index < 7; index++) {
+        String zone = index < 6 ? "Asia/Tokyo" : "UTC";
+        Outcome outcome =
+            committer.commitWork(
+                "zone-" + index,
+                connection -> {
+                  runSql(connection, "SET LOCAL TIME ZONE '%s'".formatted(zone));
+                  try (PreparedStatement insertion =
+                      connection.prepareStatement(
+                          "INSERT INTO deadlines VALUES (?, '2027-02-01 00:00')")) {
+                    insertion.setString(1, zone);
+                    insertion.execute();
+                  }
+                  return List.of();
+                });
+        assertThat(outcome).isInstanceOf(Committed.class);
+      }
+    }
+
+    assertThat(database.runSql("SELECT due AT TIME ZONE zone FROM deadlines"))
+        .hasSize(7)
+        .containsOnly("2027-02-01 00:00:00");
   }
 
   @Test
@@ -403,6 +436,47 @@ class JdbcCommitterIT {
       checkFailoverIsReportedOnce(standby);
       // The return to the former primary loses the standby's later rows.
       checkFailoverIsReportedOnce(primary);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alertsForASecondSwitchToTheSameTimeline(boolean isReturn) throws Exception {
+    try (PostgresqlServer primary = PostgresqlServer.createServer();
+        PostgresqlServer firstStandby = primary.createStandby();
+        PostgresqlServer secondStandby = primary.createStandby()) {
+      for (PostgresqlServer standby : List.of(firstStandby, secondStandby)) {
+        standby.startServer();
+        standby.promoteServer();
+      }
+      checkFailoverIsReportedOnce(firstStandby);
+
+      if (isReturn) {
+        checkFailoverIsReportedOnce(primary);
+        checkFailoverIsReportedOnce(firstStandby);
+      } else {
+        checkFailoverIsReportedOnce(secondStandby);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a copy that starts on timeline 1 is indistinguishable from a restarted primary",
+      withExceptions = ConditionTimeoutException.class)
+  void alertsIfACopyWithoutAPromotionLosesARow() throws Exception {
+    try (PostgresqlServer primary = PostgresqlServer.createServer();
+        PostgresqlServer copy = primary.createStandby()) {
+      Files.delete(copy.directory().resolve("data/standby.signal"));
+      copy.startServer();
+      try (var ended = openCheckout(primary.getUrl())) {
+        primary.runSql("CREATE TABLE carts (id text)");
+        commitSql(ended, "uncopied", "INSERT INTO carts VALUES ('lost')");
+      }
+
+      try (var successor = openCheckout(copy.getUrl())) {
+        await().atMost(Duration.ofSeconds(5)).until(() -> !successor.alerts.isEmpty());
+      }
     }
   }
 

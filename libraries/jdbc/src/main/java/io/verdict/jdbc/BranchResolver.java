@@ -136,7 +136,7 @@ final class BranchResolver implements AutoCloseable {
       failoverDetector
           .takeLostBranches(postgresql, timeline)
           .forEach((handle, loss) -> getOrAddBranch(handle).loss = loss);
-      failoverReporter.checkTimeline(databaseId, timeline.number());
+      failoverReporter.checkTimeline(databaseId, timeline);
     }
     branches.forEach((handle, branch) -> advanceBranch(database, handle, branch));
   }

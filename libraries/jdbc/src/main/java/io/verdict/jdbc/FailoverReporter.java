@@ -5,6 +5,7 @@ import io.verdict.client.Transaction;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictException;
 import io.verdict.client.VerdictProducer;
+import io.verdict.jdbc.PostgresqlSession.Timeline;
 import io.verdict.protocol.transaction.KeyState;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -13,9 +14,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Alerts at least once for each failover of a database, even if no instance ran through it. An
- * idempotency key records the alert, because a failover can lose anything that the database stores.
- * It is confined to the resolver's thread.
+ * Alerts at least once for each switch of a database's primary, even if no instance ran through it.
+ * Idempotency keys record the alerts, because a failover can lose anything that the database
+ * stores. It is confined to the resolver's thread.
+ *
+ * <p>The keys form a log. {@code switch-N} reserves the index N, and {@code switch-N/SERVER} then
+ * names the new primary. Any server but that of the last index needs an alert, so an incomplete
+ * entry repeats the alert instead of losing it.
  */
 final class FailoverReporter {
   private static final long FIRST_TIMELINE = 1;
@@ -26,15 +31,15 @@ final class FailoverReporter {
   private final Consumer<BranchAlert> alertHandler;
   private @Nullable Check check;
 
-  /** The lookups for one timeline. */
+  /** The lookups for one server. */
   private static final class Check {
-    final String key;
-    final CompletableFuture<@Nullable String> missingKey;
+    final String serverId;
+    final CompletableFuture<@Nullable String> missingIndexKey;
     boolean isFinished;
 
-    Check(String key, CompletableFuture<@Nullable String> missingKey) {
-      this.key = key;
-      this.missingKey = missingKey;
+    Check(String serverId, CompletableFuture<@Nullable String> missingIndexKey) {
+      this.serverId = serverId;
+      this.missingIndexKey = missingIndexKey;
     }
   }
 
@@ -46,36 +51,49 @@ final class FailoverReporter {
   }
 
   /** Waits for no lookup, so the caller must repeat it. */
-  void checkTimeline(String databaseId, long timeline) {
-    String key = formatKey(databaseId, timeline);
-    if (check == null || !check.key.equals(key)) {
-      check = new Check(key, findMissingKey(databaseId, timeline));
-    } else if (!check.isFinished && check.missingKey.isDone()) {
+  void checkTimeline(String databaseId, Timeline timeline) {
+    String serverId = formatServerId(timeline);
+    if (check == null || !check.serverId.equals(serverId)) {
+      check = new Check(serverId, findMissingIndexKey(databaseId, timeline));
+    } else if (!check.isFinished && check.missingIndexKey.isDone()) {
       try {
-        String missingKey = check.missingKey.join();
-        if (missingKey != null) {
-          reportFailover(missingKey, timeline);
+        String indexKey = check.missingIndexKey.join();
+        if (indexKey != null) {
+          reportFailover(indexKey, timeline);
         }
         check.isFinished = true;
       } catch (RuntimeException failure) {
         // Neither an outage nor a fenced producer may keep the resolver from settling branches.
-        LOGGER.debug("Cannot report the database's timeline {}; retrying", timeline, failure);
+        LOGGER.debug(
+            "Cannot report the database's timeline {}; retrying", timeline.number(), failure);
         check = null;
       }
     }
   }
 
-  /** The key of the next timeline shows that the application has returned to a former primary. */
-  private CompletableFuture<@Nullable String> findMissingKey(String databaseId, long timeline) {
-    return isKeyCommitted(formatKey(databaseId, timeline + 1))
+  /** Completes with the key of the next index, or with null if the server needs no alert. */
+  private CompletableFuture<@Nullable String> findMissingIndexKey(
+      String databaseId, Timeline timeline) {
+    return countSwitches(databaseId, 0)
         .thenCompose(
-            hasReturned -> {
-              if (timeline == FIRST_TIMELINE && !hasReturned) {
-                return CompletableFuture.completedFuture(null);
-              }
-              String key = formatKey(databaseId, timeline) + (hasReturned ? "/returned" : "");
-              return isKeyCommitted(key).thenApply(isReported -> isReported ? null : key);
+            switchCount -> {
+              CompletableFuture<Boolean> isLatestServer =
+                  switchCount == 0
+                      ? CompletableFuture.completedFuture(timeline.number() == FIRST_TIMELINE)
+                      : isKeyCommitted(
+                          formatServerKey(formatIndexKey(databaseId, switchCount), timeline));
+              return isLatestServer.thenApply(
+                  isLatest -> isLatest ? null : formatIndexKey(databaseId, switchCount + 1));
             });
+  }
+
+  private CompletableFuture<Integer> countSwitches(String databaseId, int knownCount) {
+    return isKeyCommitted(formatIndexKey(databaseId, knownCount + 1))
+        .thenCompose(
+            isCommitted ->
+                isCommitted
+                    ? countSwitches(databaseId, knownCount + 1)
+                    : CompletableFuture.completedFuture(knownCount));
   }
 
   /** A lookup that no retry can answer counts as a missing key, so that the alert repeats. */
@@ -90,30 +108,61 @@ final class FailoverReporter {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // Without the key, the next instance alerts again.
-  private void reportFailover(String key, long timeline) {
-    Transaction transaction = producer.beginTransaction(key);
+  @SuppressWarnings("FutureReturnValueIgnored") // Without the keys, the next instance alerts again.
+  private void reportFailover(String indexKey, Timeline timeline) {
+    String serverKey = formatServerKey(indexKey, timeline);
+    Transaction transaction = producer.beginTransaction(serverKey);
     alertHandler.accept(
         new BranchAlert(
             transaction.getHandle(),
             new DatabaseFailoverException(
-                ("The database has failed over to timeline %d. Unless that server was a synchronous"
-                        + " standby, it may lack the rows of committed records. Compare its rows"
-                        + " with the records from before the failover. Each instance reports this"
-                        + " until the idempotency key '%s' has committed")
-                    .formatted(timeline, key))));
-    producer
-        .commitTransactionAsync(transaction)
+                ("The database has failed over to a server on timeline %d that started at %s, or"
+                        + " its promoted primary has restarted. Unless that was a restart or the"
+                        + " server was a synchronous standby, it may lack the rows of committed"
+                        + " records. Compare its rows with the records from before the failover."
+                        + " Each instance reports this until the idempotency key '%s' has committed")
+                    .formatted(timeline.number(), timeline.serverStartTime(), serverKey))));
+    commitKey(producer.beginTransaction(indexKey), indexKey)
         .thenAccept(
-            outcome -> {
-              if (outcome instanceof Committed) {
-                // The answer to a key handle exempts its key from the key retention.
-                admin.resolveOutcomeAsync(producer.createKeyHandle(key, null));
+            hasReservedIndex -> {
+              if (hasReservedIndex) {
+                commitKey(transaction, serverKey);
+              } else {
+                producer.abortTransactionAsync(transaction);
               }
             });
   }
 
-  private static String formatKey(String databaseId, long timeline) {
-    return "verdict-jdbc/%s/timeline-%d".formatted(databaseId, timeline);
+  /** Completes with whether {@code transaction} is known to have committed {@code key}. */
+  private CompletableFuture<Boolean> commitKey(Transaction transaction, String key) {
+    return producer
+        .commitTransactionAsync(transaction)
+        .thenCompose(
+            outcome ->
+                outcome instanceof Committed
+                    // The answer to a key handle exempts its key from the key retention.
+                    ? admin
+                        .resolveOutcomeAsync(producer.createKeyHandle(key, null))
+                        .thenApply(unused -> true)
+                    : CompletableFuture.completedFuture(false));
+  }
+
+  /**
+   * Two standbys can be promoted to the same timeline at the same WAL position, and an ordinary
+   * role can read nothing that distinguishes them and outlasts a restart. No promotion leads to the
+   * first timeline, so its restarts need no alert.
+   */
+  private static String formatServerId(Timeline timeline) {
+    return "timeline-"
+        + timeline.number()
+        + (timeline.number() == FIRST_TIMELINE ? "" : "/" + timeline.serverStartTime());
+  }
+
+  private static String formatIndexKey(String databaseId, int switchIndex) {
+    return "verdict-jdbc/" + databaseId + "/switch-" + switchIndex;
+  }
+
+  private static String formatServerKey(String indexKey, Timeline timeline) {
+    return indexKey + "/" + formatServerId(timeline);
   }
 }

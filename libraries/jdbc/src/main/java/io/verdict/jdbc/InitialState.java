@@ -13,15 +13,9 @@ import javax.sql.XAConnection;
 
 /** The state in which PostgreSQL's data source returned a connection. */
 final class InitialState {
-  /**
-   * Does what DISCARD ALL does and sets the initial parameters, in one round trip. It keeps the
-   * driver's prepared statements and the cached plans, which every call would otherwise rebuild.
-   */
-  private static final String RESET_SQL =
-      "CLOSE ALL; SET SESSION AUTHORIZATION DEFAULT; RESET ALL; UNLISTEN *; DISCARD TEMP;"
-          + " DISCARD SEQUENCES; SELECT current_setting('transaction_read_only') = 'off',"
-          + " EXISTS (SELECT FROM pg_prepared_statement() WHERE from_sql),"
-          + " pg_advisory_unlock_all(), count(set_config(name, value, false))"
+  private static final String RESTORE_SQL =
+      "SELECT current_setting('transaction_read_only') = 'off',"
+          + " count(set_config(name, value, false))"
           + " FROM unnest(?::text[], ?::text[]) AS setting(name, value)";
 
   private final XAConnection xaConnection;
@@ -58,26 +52,17 @@ final class InitialState {
    */
   boolean restoreState() throws SQLException {
     try (Connection connection = xaConnection.getConnection();
-        PreparedStatement reset = connection.prepareStatement(RESET_SQL)) {
+        Statement discard = connection.createStatement();
+        PreparedStatement restore = connection.prepareStatement(RESTORE_SQL)) {
       connection.setNetworkTimeout(Runnable::run, networkTimeoutMillis);
       connection.setReadOnly(isReadOnly);
       connection.setHoldability(holdability);
       connection.setTypeMap(new HashMap<>(typeMap));
-      reset.setArray(1, connection.createArrayOf("text", settingNames.toArray()));
-      reset.setArray(2, connection.createArrayOf("text", settingValues.toArray()));
-      boolean hasRows = reset.execute();
-      while (!hasRows) {
-        hasRows = reset.getMoreResults();
-      }
-      ResultSet row = PostgresqlSession.readRow(reset.getResultSet());
-      boolean isWritable = row.getBoolean(1);
-      boolean hasNamedStatements = row.getBoolean(2);
-      if (hasNamedStatements) {
-        try (Statement deallocation = connection.createStatement()) {
-          deallocation.execute("DEALLOCATE ALL");
-        }
-      }
-      return isWritable;
+      // No prepared statement may remain: parsing has applied the call's settings to its literals.
+      discard.execute("DISCARD ALL");
+      restore.setArray(1, connection.createArrayOf("text", settingNames.toArray()));
+      restore.setArray(2, connection.createArrayOf("text", settingValues.toArray()));
+      return PostgresqlSession.readRow(restore.executeQuery()).getBoolean(1);
     }
   }
 }

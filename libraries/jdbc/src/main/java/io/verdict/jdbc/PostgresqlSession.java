@@ -6,6 +6,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
 import java.sql.Statement;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -24,8 +25,9 @@ final class PostgresqlSession {
 
   /**
    * @param startLsn where the replay before the promotion ended; empty after a clean restart
+   * @param serverStartTime distinguishes servers that were promoted to the same {@code number}
    */
-  record Timeline(long number, OptionalLong startLsn) {}
+  record Timeline(long number, OptionalLong startLsn, Instant serverStartTime) {}
 
   private final XAConnection xaConnection;
   private final String role;
@@ -45,7 +47,7 @@ final class PostgresqlSession {
       return readRow(
               statement.executeQuery(
                   "SELECT system_identifier || '/' || pg_database.oid, pg_last_wal_replay_lsn(),"
-                      + " CASE WHEN NOT pg_is_in_recovery() THEN "
+                      + " pg_postmaster_start_time(), CASE WHEN NOT pg_is_in_recovery() THEN "
                       + WAL_FILE_NAME
                       + " END FROM pg_control_system(), pg_database"
                       + " WHERE datname = current_database()"))
@@ -116,10 +118,13 @@ final class PostgresqlSession {
       ResultSet row =
           readRow(
               statement.executeQuery(
-                  "SELECT " + WAL_FILE_NAME + ", pg_last_wal_replay_lsn() - '0/0'"));
+                  "SELECT "
+                      + WAL_FILE_NAME
+                      + ", pg_last_wal_replay_lsn() - '0/0', pg_postmaster_start_time()"));
       return new Timeline(
           parseTimeline(row.getString(1)),
-          row.getObject(2) == null ? OptionalLong.empty() : OptionalLong.of(row.getLong(2)));
+          row.getObject(2) == null ? OptionalLong.empty() : OptionalLong.of(row.getLong(2)),
+          row.getTimestamp(3).toInstant());
     }
   }
 
