@@ -29,6 +29,9 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [A shard's failover in six hops](decisions/shard-failover.md)
 - [A loaded shard returns late after a fault](decisions/deferred-shard-return.md)
 - [Credits](decisions/credits.md)
+- [Credits by feedback, and surges in the producer](decisions/credit-feedback.md)
+- [The disk's queue, and work that yields to it](decisions/disk-queue.md)
+- [What a producer costs](decisions/producer-costs.md)
 - [Delayed and repeated requests](decisions/delayed-requests.md)
 - [Brokers get producer epochs in lists](decisions/epoch-lists.md)
 - [One packet budget per controller](decisions/controller-packet-budget.md)
@@ -108,6 +111,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [Fault isolation on separate machines: results](experiments/fault-isolation-results.md)
 - [The published figures of releases 0.1 to 0.3](experiments/figures-0.1-to-0.3.md)
 - [The final figures of release 0.4.0](experiments/final-figures-0.4.md)
+- [The speed work of release 0.5.0, at full size](experiments/figures-0.5.md)
 - [Independent tests of 0.4 on real processes](experiments/independent-tests-0.4.md)
 - [Compiler options, for the cold start and for failovers](experiments/jit-compilation.md)
 - [The comparison with Apache Kafka](experiments/kafka-comparison.md)
