@@ -96,6 +96,11 @@ A change of [the producer's timers](../../decisions/producer-costs.md) shifted t
 | `ShardFailoverTest.backlogOfAFailoverNeedsNoFurtherRoundTrip` | 9; 12; 0 | The answers waited for a handshake if the random gateway was on a loop without votes. That delay remains in the product | The controllers connect to all loops first |
 | `SequenceBudgetTest.fullBudgetStopsOnlyTheNewPartitionAndLetsItsRetryCommitOnce` | 0; 4; 0 | The blocked write committed at once, apparently before a follower had applied the write that fills the budget | It waits 500 ms instead of 200 ms before that write |
 
+`ShardReturnTest.controllerDoesNotKeepOverTwiceItsShare` failed at its precondition with the new credit rule. It also failed 2 of 24 seeds at c8978050, 0 at that rule's parent, and 3 after it.
+The test simulates load by raising a message's cost to about 0.8 ms. Two resumed followers answer 600 queued appends one by one, which at that cost silenced the leader for half a second and moved one of its shards.
+The pause now drops those appends. The assertions and the seed are unchanged, 60 of 60 seeds pass, and the test fails without `leadsOverTwiceItsShare`.
+**Wrong guess:** that the test's regulator raised the cost during the pause; freezing it left 5 of 60 seeds failing. A follower could merge those answers, which was not tried.
+
 ## The independent check, repeated
 
 `BROKER_COUNT=3 DURATION_SECONDS=300 independent-check/run-faults crashes DIR --rate 60 --threads 60 --partitions 9` ran once, shortly before the release, on a busy machine. It passed, and

@@ -4,10 +4,12 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.protocol.message.RaftMessage;
 import io.verdict.server.controller.RackPreference;
 import io.verdict.server.node.ComponentConfigs;
 import io.verdict.server.node.NodeLoop;
 import io.verdict.server.raft.RaftConfig;
+import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -139,9 +141,20 @@ class ShardReturnTest {
         });
   }
 
+  /**
+   * Drops the appends to the paused nodes. At the inflated cost of a message, the answers to that
+   * backlog would silence a leader, and so move a further shard.
+   */
   private void pauseNodes(int... nodeIds) {
+    List<String> hosts = IntStream.of(nodeIds).mapToObj(id -> getNode(id).getHost()).toList();
+    scenario.simulation.setInterceptor(
+        (source, target, message) ->
+            message instanceof RaftMessage.Append && hosts.contains(target)
+                ? SimulatedNetwork.Interceptor.DROP
+                : 0);
     IntStream.of(nodeIds).forEach(nodeId -> getNode(nodeId).getProcess().pauseFor(ofSeconds(3)));
     scenario.runFor(ofSeconds(3));
+    scenario.simulation.setInterceptor((source, target, message) -> 0);
   }
 
   private long countLedShards(int nodeId) {
