@@ -101,6 +101,9 @@ The test simulates load by raising a message's cost to about 0.8 ms. Two resumed
 The pause now drops those appends. The assertions and the seed are unchanged, 60 of 60 seeds pass, and the test fails without `leadsOverTwiceItsShare`.
 **Wrong guess:** that the test's regulator raised the cost during the pause; freezing it left 5 of 60 seeds failing. A follower could merge those answers, which was not tried.
 
+The setup of the expected failure `CompactedRecoveryTest.restoresTheVoteOfASecondFullSurvivor` killed the second survivor before its promotion only by a race. After the speed work, 3 of 8 seeds had promoted it first, against 0 of 8 before.
+The kill then left one of two voters, so the partition waited for that node, as Raft must. The setup now drops that survivor's answers until the kill, and 12 of 12 seeds fail only at the intended assertion. Which change moved the race was not traced.
+
 ## The independent check, repeated
 
 `BROKER_COUNT=3 DURATION_SECONDS=300 independent-check/run-faults crashes DIR --rate 60 --threads 60 --partitions 9` ran once, shortly before the release, on a busy machine. It passed, and

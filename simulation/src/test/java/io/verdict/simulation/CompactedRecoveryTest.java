@@ -216,11 +216,18 @@ class CompactedRecoveryTest {
     List<SimulatedNode> hosts = createTopic(5, 1);
     List<SimulatedNode> survivors = hosts.subList(3, 5);
     survivors.forEach(this::fillDisk);
-    int continuedNodeId = findRecoveredGroup(runRecoveryWithout(hosts.subList(0, 3))).nodeId();
+    SimulatedNode second = survivors.get(1);
     // Otherwise it is promoted if it answers an append before it has reported its full disk.
-    survivors.stream()
-        .filter(node -> node.getNodeId() != continuedNodeId)
-        .forEach(SimulatedNode::killProcess);
+    Findings findings =
+        runRecoveryWithout(
+            hosts.subList(0, 3),
+            (source, target, message) ->
+                message instanceof RaftMessage.AppendResponse && source.equals(second.getHost())
+                    ? SimulatedNetwork.Interceptor.DROP
+                    : 0);
+    assertThat(findRecoveredGroup(findings).nodeId()).isNotEqualTo(second.getNodeId());
+    second.killProcess();
+    scenario.simulation.setInterceptor((source, target, message) -> 0);
     scenario.runFor(Duration.ofSeconds(30));
     commitRecord("later", "value");
     scenario.cluster.startNodes();
@@ -581,8 +588,13 @@ class CompactedRecoveryTest {
   }
 
   private Findings runRecoveryWithout(List<SimulatedNode> lostNodes) throws IOException {
+    return runRecoveryWithout(lostNodes, (source, target, message) -> 0);
+  }
+
+  private Findings runRecoveryWithout(
+      List<SimulatedNode> lostNodes, SimulatedNetwork.Interceptor interceptor) throws IOException {
     lostNodes.forEach(SimulatedNode::eraseDisk);
-    scenario.simulation.setInterceptor((source, target, message) -> 0);
+    scenario.simulation.setInterceptor(interceptor);
     scenario.simulation.monitor.resetHistory();
     scenario.cluster.startNodes();
     // Every replica is appointed once, and tries to adopt the best log.
