@@ -2,6 +2,7 @@ package io.verdict.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
@@ -24,6 +25,8 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class CongestionTest extends SimulatedClientFixture {
   private static final int WARM_UP_STEP_COUNT = 3_000;
@@ -341,6 +344,37 @@ class CongestionTest extends SimulatedClientFixture {
     assertThat(waitingCalls).allMatch(call -> awaitResult(call) instanceof Committed);
     assertThat(((Committed) awaitResult(laterCall)).positions().get(0).offset())
         .isLessThan(((Committed) awaitResult(lastCall)).positions().get(0).offset());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "credit-feedback: a slow broker's charges exhaust the account of all work",
+      withExceptions = MultipleFailuresError.class)
+  void admitsCallsForOtherPartitionsIfASlowBrokerHasMostOfTheBytes() {
+    cluster.poolShareBytes = POOL_SHARE_BYTES;
+    List<CompletableFuture<Outcome>> otherCalls = new ArrayList<>();
+
+    // After 3 s, partition 0 acknowledges a tenth of its large writes.
+    for (int step = 0; step < 800; step++) {
+      if (step == 300) {
+        assertThat(otherCalls).allMatch(call -> call.getNow(null) instanceof Committed);
+        cluster.holdFilter =
+            message ->
+                message instanceof BrokerMessage.Write write
+                    && write.groupId() == GroupIds.FIRST_PARTITION;
+      }
+      var unused =
+          producer.commitRecordsAsync(
+              "large-" + step, List.of(createRecord(0, "x".repeat(10_000))));
+      otherCalls.add(producer.commitRecordsAsync("small-" + step, List.of(createRecord(1, "x"))));
+      if (step % 10 == 0) {
+        cluster.deliverOldestHeldRequest();
+      }
+      runForMillis(10);
+    }
+
+    assertAll(
+        () -> assertThat(otherCalls).allMatch(call -> call.getNow(null) instanceof Committed));
   }
 
   @Test
