@@ -104,6 +104,9 @@ The pause now drops those appends. The assertions and the seed are unchanged, 60
 The setup of the expected failure `CompactedRecoveryTest.restoresTheVoteOfASecondFullSurvivor` killed the second survivor before its promotion only by a race. After the speed work, 3 of 8 seeds had promoted it first, against 0 of 8 before.
 The kill then left one of two voters, so the partition waited for that node, as Raft must. The setup now drops that survivor's answers until the kill, and 12 of 12 seeds fail only at the intended assertion. Which change moved the race was not traced.
 
+A reviewer who wrote none of these changes read them, and called two weaker. `SequenceBudgetTest` therefore has its original wait again, with which its seed passes; the other seeds' failures remain unexplained.
+In `ShardFailoverTest`, only the backlog's test now opens the connections first. It still hides the handshake, which is listed as a known issue.
+
 ## The independent check, repeated
 
 `BROKER_COUNT=3 DURATION_SECONDS=300 independent-check/run-faults crashes DIR --rate 60 --threads 60 --partitions 9` ran once, shortly before the release, on a busy machine. It passed, and

@@ -51,8 +51,7 @@ class SequenceBudgetTest {
   @Test
   void fullBudgetStopsOnlyTheNewPartitionAndLetsItsRetryCommitOnce() {
     assertThat(commitRecords("orders")).isInstanceOf(Committed.class);
-    // A follower charges the budget once it applies the write, which it delays by up to 200 ms.
-    scenario.runFor(ofMillis(500));
+    scenario.runFor(ofMillis(200));
 
     CompletableFuture<Outcome> blocked = startCommit("blocked", "audit");
     for (int round = 0; round < 50; round++) {

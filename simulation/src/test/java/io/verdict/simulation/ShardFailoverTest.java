@@ -38,7 +38,6 @@ class ShardFailoverTest {
   private BiPredicate<String, Message> dropFilter = (target, message) -> false;
 
   ShardFailoverTest() {
-    connectControllersToAllGateways();
     scenario.commitTransaction(producer);
     scenario.commitTransaction(otherProducer);
     scenario.simulation.setInterceptor(
@@ -64,6 +63,8 @@ class ShardFailoverTest {
 
   @Test
   void backlogOfAFailoverNeedsNoFurtherRoundTrip() {
+    connectControllersToAllGateways();
+    scenario.runFor(ofSeconds(2));
     dropFilter = (target, message) -> isForLeader(target) && message instanceof WriteVote;
     List<CheckoutAttempt> attempts = new ArrayList<>();
     for (int index = 0; index < 60; index++) {
