@@ -268,3 +268,72 @@ No run lost a record or gave a wrong outcome. Each had about 29,000 `UNKNOWN` an
 - **Wrong guess:** that direct connections had stalled those readers, as they did [on one machine](../bugs/resources/leader-connections-displace-consumers.md).
 
 200 brokers were not started, because this cluster did not hold their load per broker or per controller.
+
+## Questions after release 0.4.0
+
+One machine cannot answer these, because its nodes share their processors and have no network.
+
+1. Does `failures-onset`, which includes the storm's onset, have a p99 of at most 700 ms and a p99.9 of at most 1,100 ms on 60 brokers, without a refusal? It runs alternately with release 0.4.0.
+2. What is the highest rate at which `sale` passes its history check through the zone's loss? Release 0.4.0 passed at 40,000/s and failed at 60,000/s; the goal is 120,000/s.
+
+The cluster had 5 controllers of 8 cores, 60 brokers of 4 cores in three racks, and 16 machines for the load, or 32 for the sale. Those had 4 cores, and the load's leader 8. It ran JDK 25 with default settings,
+and the consumers had `receive.buffer.bytes=-1`. Every run had new data directories and its version's own load, and no machine was replaced. The new build is cb9e4784, which differs from 5b9496a9 in formatting. Times are in milliseconds.
+
+### `failures-onset`
+
+| Run | Version | p50 | p99 | p99.9 | Longest | Refusals | Server CPU | Most cores that a host took from a controller |
+|---|---|---|---|---|---|---|---|---|
+| 1 | new | 393 | **1,693** | **4,057** | 5,722 | **2,306** | 659 µs | 4.25 |
+| 2 | 0.4.0 | 398 | 671 | 907 | 1,553 | 0 | 680 µs | 2.20 |
+| 3 | new | 411 | 687 | 889 | 1,453 | 0 | 681 µs | 0.41 |
+| 4 | 0.4.0 | 402 | **703** | 917 | 1,652 | 0 | 700 µs | 0.51 |
+| 5 | new | 401 | 636 | 786 | 1,193 | 0 | 680 µs | 0.31 |
+
+Every history check passed, and no call ended as `UNKNOWN`. **The new build met the target in two of three runs, and release 0.4.0 in one of two**, missing it by 3 ms. The runs show no gain in latency, and about 3% less CPU in both pairs.
+The storm's onset caused no refusal in either version. Run 1 has two tails:
+
+- **A failover to a slow machine.** A paused controller's shard went to the controller whose host was taking 5 of its 8 cores. The p50 was above 1 s for 2 s, and the run's refusals fell into this fault and its recovery. The shard left that controller as slow after 6.4 s.
+- **Deliveries that waited for a broker's whole pause,** although its partitions had new leaders after 0.2 s and no commit took over 2.3 s. This resembles [a known issue](../bugs/kafka-clients/consumer-waits-for-paused-broker.md), but the consumers' state was not recorded. The same pause had no such tail in the other four runs.
+
+A stage's two figures are its means for the typical checkout and for the slowest 1%. [The limits](where-the-time-goes.md#method) are those under `failures`.
+
+| | Limit | New, run 5 | New, run 1 | 0.4.0, run 2 |
+|---|---|---|---|---|
+| **p50; p90; p99; p99.9** | **240; p99 500** | **401; 500; 636; 786** | **393; 527; 1,693; 4,057** | **398; 496; 671; 907** |
+| To the slowest partition, with its tick | 26 | 48 / 97 | 47 / 62 | 47 / 81 |
+| Its replication | 53 | 80 / 114 | 74 / 112 | 77 / 127 |
+| The vote's pacing, resends and hop | 28 | 38 / 54 | 39 / 87 | 38 / 65 |
+| The shard's key lookup and replication | 53 | 77 / 83 | 83 / 172 | 80 / 73 |
+| The push, or the answer | 28 | 38 / 76 | 41 / 102 | 39 / 66 |
+| Waiting for earlier transactions | 0 | 35 / 156 | 28 / 937 | 34 / 243 |
+| The fetch | 52 | 85 / 98 | 81 / 402 | 81 / 98 |
+| Unexplained | | 0 / 20 | 0 / 391 | 0 / 14 |
+| **Cores of a broker: median; 90%; last** | | | | |
+| User time | | 0.28; 0.37; 0.49 | 0.29; 0.38; 0.45 | 0.30; 0.37; 0.41 |
+| System time | | 0.61; 0.72; 0.80 | 0.61; 0.71; 0.82 | 0.61; 0.70; 0.78 |
+| Idle, waiting for the disk | | 0.11; 0.15; 0.40 | 0.11; 0.13; 0.17 | 0.10; 0.14; 0.16 |
+| Taken by the host | | 0.28; 1.66; 2.53 | 0.10; 0.61; 1.77 | 0.15; 0.89; 2.16 |
+| Idle, waiting for messages | | 2.30; 2.84; 2.97 | 2.66; 2.89; 3.13 | 2.54; 2.90; 3.24 |
+| Packets received per second | | 3,400; 3,600; 3,800 | 3,400; 3,600; 4,000 | 3,400; 3,600; 3,900 |
+| **Cores of a controller: median; last** | | | | |
+| User time | | 0.68; 0.86 | 0.46; 0.69 | 0.55; 0.77 |
+| System time | | 0.87; 1.30 | 0.94; 1.12 | 1.01; 1.27 |
+| Taken by the host | | 0.15; 0.31 | 0.74; 4.25 | 0.40; 2.20 |
+| Packets received per second | | 5,600; 7,700 | 4,300; 8,200 | 5,600; 7,800 |
+
+### The sale, one run each of the new build
+
+| Peak rate | Racks | Commits/s | p50; p99 before the faults | p50; p99 of the run | Failed checkouts | Refusals | `UNKNOWN` | History check |
+|---|---|---|---|---|---|---|---|---|
+| 60,000/s | by ranges of node ids | 56,606 of 57,204 | 107; 631 | 126; 23,183 | 0 | 3.0 million | 40,657 | **failed**: 1,524 stalled readers |
+| 80,000/s | alternating | 74,753 of 76,284 | 135; 1,892 | 153; 23,626 | 10,301 | 15.0 million | 52,295 | passed |
+| 120,000/s | alternating | 106,627 of 114,366 | 179; 21,365 | 274; unbounded | 482,097 | 72.4 million | 78,793 | passed |
+
+**With alternating racks the check passes at 120,000/s, but 2.8% of the checkouts fail, and every run misses the latency targets by far.** No run lost a record or gave a wrong outcome.
+
+- **This does not show that the new build passes at a higher rate than 0.4.0.** That release's failures above had racks by ranges and its pass alternating racks, exactly as here. It did not run the sale on this cluster.
+- **The stalled readers** that the report lists waited for 25 to 26 s, from the zone's loss until its return. The slowest 1% spent 18.4 of 24.8 s waiting for a fetch request, although the zone's brokers were demoted within 0.4 s.
+  That fits the layout's explanation above, in which a consumer has every leader in the silent zone. The consumers' state was not recorded.
+- **In the other two runs, the slowest 1% waited in the application** for 28 and 32 s, which includes the retries of refusals. At 120,000/s, 157,000 of the failed checkouts had arrived before the zone's loss, and during it the commits fell from about 95,000/s to 55,000/s.
+- **The load may be part of that limit.** Its leader, whose busiest thread ran 90% of the time during the zone's loss, did the most work, and arrivals continued for over 10 s after the scheduled end of both runs. A controller's busiest thread reached 87%, and a broker's 60%.
+- Nodes were demoted as slow 15, 17 and 15 times. The new comparison of CPU time per message caused 7, 4 and 6 of those. In runs 1, 3 and 5 above it also demoted a broker that had just restarted.
