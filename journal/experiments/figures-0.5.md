@@ -40,7 +40,16 @@ The same command ran on another host, followed by one handover on the same clust
 
 **Run 2 is worse than every run of ba9c8e92, so a later change may have undone the warm-up's gain.** Its refusals and its worst second, with a p99 of 4,162, fell into the onset. It had 207 leader changes, and its fsyncs took 3.0 ms at the median instead of 1.5.
 The candidates are the credit rule, the demotion of slow processors, the spread checkpoints, and the host.
-LOCAL
+
+Three shorter runs on the development machine, otherwise idle, did not repeat it. 1e7efc65 has every speed change but the credit rule.
+
+| Commit | Measured | p50 | p99 | p99.9 | Refusals | Partition leader changes | Server CPU |
+|---|---|---|---|---|---|---|---|
+| 29face07, the final product | 40 s | 388 | 798 | 1,023 | 0 | 101 | 468 µs |
+| 1e7efc65 | 20 s | 391 | 1,023 | 1,336 | 0 | 66 | 498 µs |
+| 29face07 | 20 s | 373 | 587 | 650 | 0 | 0 | 488 µs |
+
+So the onset either ends within a second or causes refusals, and the final code lacks three usable pairs with release 0.4.0.
 
 ## Writes through the gateway
 

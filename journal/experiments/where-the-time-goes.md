@@ -227,3 +227,25 @@ In the sale, the disk doubles the p99. At the peak, the brokers' twelve loops an
 
 The host withheld 2 to 3 cores from the second pair, and 7 from a third, which timed out. The stall of 2 s caused nearly all refusals of `disturbances`. The first burst lowered the throughput below the steady rate
 for the rest of the run, while the load took 13.5 cores. So the work went to the credits, the disk's queue, cold code in failovers, the cost of a waiting producer, and the brokers' loops.
+
+## After the speed work of release 0.5.0
+
+Commit 29face07 ran `failures-onset` once for 40 s on the same machine, with 5+60 nodes on the disk. Unlike the run above, it measures the storm's onset. The sale and the peak were not repeated.
+[The figures of 0.5.0](figures-0.5.md) have the other runs, the worse ones too, and what stands in the way.
+
+| | Limit | `failures-onset` |
+|---|---|---|
+| **p50; p90; p99; p99.9, ms** | **240; p99 500** | **388; 542; 798; 1,023** |
+| In the application and the client, typical / slowest 1% | 0 | 2 / **246** |
+| To the slowest partition | 26 | 45 / 77 |
+| Its replication | 53 | 77 / 114 |
+| The vote | 28 | 38 / 60 |
+| The shard | 53 | 83 / 95 |
+| The push, or the answer | 28 | 35 / 72 |
+| Waiting for earlier transactions | 0 | 28 / 132 |
+| The fetch | 52 | 79 / 97 |
+| Cores: computing; sending and writing | | 17.1; 6.4 |
+| Idle, waiting for the disk; for messages | | 3.7; 4.6 |
+| Nodes' loops: running; waiting for a processor | | 13.2; 7.1 |
+
+**Why the last were last.** They waited in the load's processes, probably at the onset, when the load started only 35,000 of a second's 40,000 checkouts. The failed nodes' open transactions come second.
