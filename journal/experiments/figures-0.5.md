@@ -1,6 +1,6 @@
 # The speed work of release 0.5.0, at full size
 
-Each comparison alternated two commits on one otherwise idle virtual machine of 32 vCPUs, with JDK 25 and default settings. Every run that finished passed its history check.
+Each comparison alternated two commits on one otherwise idle virtual machine of 32 vCPUs, with JDK 25 and default settings. Every run that finished passed its history check, unless a row says otherwise.
 [Where the time goes](where-the-time-goes.md#before-the-speed-work-of-release-050) has the starting point, and [Separate machines](separate-machines.md#questions-after-release-040) the runs on 60 brokers with a network. Times are in milliseconds.
 
 ## The targets
@@ -11,8 +11,8 @@ Each comparison alternated two commits on one otherwise idle virtual machine of 
 | A handover of 3 s | no refusal; the last answer after 500 | 65 nodes on one machine: 554,000 refusals, against 753,000 | **no** |
 | A stall, a broker's failure and a zone's loss | no failed checkout | [60 to 217 failed](../decisions/credit-feedback.md#results), against 0 to 2,158 | **no** |
 | A sale on six brokers; a cold start | none fails | The sale passed before the work, and was not repeated. The cold start on five cores still collapses | **no** |
-| Overload; a bulk producer | commit p99 ≤ 500; p99 ≤ 2 × calm | 530 to 614, as before. [On four nodes](../decisions/disk-queue.md), 134 to 155 instead of 4,700 to 13,700, but twice the calm p99 in only one of three runs | **no** |
-| 10,000 producers with bursts | none fails | [Better with 3,000](../decisions/producer-costs.md) on five cores | not shown |
+| Overload; a bulk producer | commit p99 ≤ 500; p99 ≤ 2 × calm | 530 to 614, as before. [On four nodes](../decisions/disk-queue.md), 134 to 155 instead of 4,700 to 13,700, and at full size within twice the calm p99 in two of three runs | **no** |
+| 10,000 producers with bursts | none fails | 7 to 44,940 failed, against 12,822 to 229,371 | **no** |
 | The peak in memory | 200,000/s at 60 µs | 165,000/s at 101 µs on the fastest host before the work. The brokers' loops then [gained 1 to 5%](cache-misses.md) | **no** |
 
 ## Faults in the warm-up, by themselves
@@ -50,6 +50,26 @@ Three shorter runs on the development machine, otherwise idle, did not repeat it
 | 29face07 | 20 s | 373 | 587 | 650 | 0 | 0 | 488 µs |
 
 So the onset either ends within a second or causes refusals, and the final code lacks three usable pairs with release 0.4.0.
+
+## 10,000 producers, and a bulk producer
+
+Three pairs alternated release 0.4.0 and 4b96e4f9, which has the final product. The host withheld 13 to 191 s from a run of both cases.
+The first case is `many-producers-bursts` on 5+12 nodes in memory. The second is `replays` on 3+6 nodes on the disk at 40,000/s, with only its bulk producer, for 12 of 22 measured seconds.
+
+| | 0.4.0 | 4b96e4f9 |
+|---|---|---|
+| Bursts: failed checkouts | 166,419; 229,371; 12,822 | 44,940; 7; 7,142 |
+| `UNKNOWN` | 0; 64; 0 | 0; 0; 0 |
+| Refusals, millions | 15.8; 16.8; 2.7 | 6.8; 0.9; 3.5 |
+| p50 | 3,305; 14,426; 351 | 384; 68; 180 |
+| History check | **failed** twice, with stalled readers | passed |
+| Beside the bulk producer: p99 | 131; 1,401; 958 | **1,057**; 171; 83 |
+| The calm p99 | 88; 232; 92 | 95; 108; 60 |
+| Refusals | 0; 11,908; 0 | **32,085**; 0; 0 |
+| The bulk producer's rate, MB/s | 106; 65; 103 | **20; 14; 12** |
+
+The bursts fail fewer checkouts in every pair, but still some. The bulk producer is within twice the calm p99 in two runs instead of one, and the cause of the bad run is unknown.
+**That costs the bulk producer four fifths of its rate or more,** also where release 0.4.0 once carried both.
 
 ## Writes through the gateway
 
