@@ -480,6 +480,29 @@ class JdbcCommitterIT {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "only the WAL functions reveal a server's timeline",
+      withExceptions = ConditionTimeoutException.class)
+  void alertsIfAFailoverLosesARowWithoutTheWalFunctions() throws Exception {
+    try (PostgresqlServer primary = PostgresqlServer.createServer()) {
+      primary.runSql("REVOKE ALL ON FUNCTION pg_walfile_name FROM PUBLIC");
+      try (PostgresqlServer standby = primary.createStandby()) {
+        try (var ended = openCheckout(primary.getUrl())) {
+          primary.runSql("CREATE TABLE carts (id text)");
+          commitSql(ended, "unwatched", "INSERT INTO carts VALUES ('lost')");
+        }
+        primary.crashServer();
+        standby.startServer();
+        standby.promoteServer();
+
+        try (var successor = openCheckout(standby.getUrl())) {
+          await().atMost(Duration.ofSeconds(3)).until(() -> !successor.alerts.isEmpty());
+        }
+      }
+    }
+  }
+
   private static void checkFailoverIsReportedOnce(PostgresqlServer server) {
     try (var successor = openCheckout(server.getUrl())) {
       await().atMost(TIMEOUT).until(() -> !successor.alerts.isEmpty());

@@ -2,7 +2,6 @@ package io.verdict.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
@@ -25,6 +24,7 @@ import io.verdict.server.backup.archive.Manifest.DataObject;
 import io.verdict.server.backup.archive.ObjectRange;
 import io.verdict.server.backup.archive.Piece;
 import io.verdict.server.backup.archive.PointId;
+import io.verdict.server.health.Problem;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -35,13 +35,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * An online backup through failures of its archiver and its store, and the restore of its points.
@@ -359,15 +358,13 @@ class BackupArchiveTest extends BackupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the archiver does not report a failed deletion to the cluster",
-      withExceptions = MultipleFailuresError.class)
   void healthReportsAFailingDeletionOfAnExpiredChain() {
+    AtomicBoolean isDenied = new AtomicBoolean(true);
     var undeletableStore =
         MemoryArchiveStore.interceptCalls(
             store,
             (methodName, objectName) -> {
-              if (methodName.equals("deleteDirectory")) {
+              if (isDenied.get() && methodName.equals("deleteDirectory")) {
                 throw new IOException("The deletion is denied");
               }
             });
@@ -377,9 +374,13 @@ class BackupArchiveTest extends BackupFixture {
     scenario.runFor(Duration.ofMinutes(1));
     assertThat(archiver.failures).anyMatch(failure -> failure.contains("The deletion is denied"));
 
-    var problems = HealthSurveyTest.findProblems(scenario);
+    assertThat(HealthSurveyTest.findProblems(scenario))
+        .extracting(Problem::kind)
+        .containsExactly(Problem.Kind.BACKUP_DELETION_FAILED);
 
-    assertAll(() -> assertThat(problems).isNotEmpty());
+    isDenied.set(false);
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(HealthSurveyTest.findProblems(scenario)).isEmpty();
   }
 
   @Test

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import io.verdict.protocol.message.BackupMessage;
-import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.server.backup.archive.Manifest;
 import io.verdict.server.backup.archive.ObjectStore;
 import io.verdict.testkit.simulator.SimulatedDisk;
@@ -14,10 +13,8 @@ import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -138,45 +135,13 @@ class BackupContinuityTest extends BackupFixture {
   @ParameterizedTest(name = "isRolledBack={0}")
   @ValueSource(booleans = {true, false})
   void refusesAClusterAfterALongOutageOfTheArchiverOnlyIfItWasRolledBack(boolean isRolledBack) {
-    scenario.performOperation(
-        new AdminOperation.ConfigureTopic(
-            TOPIC, Map.of("retention.bytes", "1024", "segment.bytes", "1024"), List.of()));
-    scenario.runFor(ofSeconds(5));
-    List<SimulatedNode.Backup> copies =
-        cluster.nodes.stream().map(SimulatedNode::createBackup).toList();
-    commitKey(TOPIC, "lost");
-    archiver.createPoint();
+    SimulatedArchiver restarted = restartAfterALongOutage(isRolledBack);
 
-    Scenario second = startFromCopies(isRolledBack ? copies : copyNodes());
-    commitKeys(second, "new", 600);
-    second.runFor(ofSeconds(40));
-
-    var restarted = new SimulatedArchiver(second.context, second.cluster, store, "archiver");
     if (isRolledBack) {
       assertThatThrownBy(restarted::createPoint).hasMessageContaining("rolled back");
     } else {
       assertThat(restarted.createPoint().id().chain()).isEqualTo(1);
     }
-  }
-
-  private List<SimulatedNode.Backup> copyNodes() {
-    cluster.nodes.forEach(SimulatedNode::killProcess);
-    return cluster.nodes.stream().map(SimulatedNode::createBackup).toList();
-  }
-
-  /** Each call starts a simulation with the same seed, so that it uses the same terms. */
-  private Scenario startFromCopies(List<SimulatedNode.Backup> copies) {
-    Scenario copy = RestoredBackup.createStoppedScenario(scenario.context, cluster.plan);
-    copy.cluster.nodes.forEach(node -> node.restoreBackup(copies.get(node.getNodeId())));
-    RestoredBackup.startNodes(copy);
-    return copy;
-  }
-
-  private static void commitKeys(Scenario target, String prefix, int keyCount) {
-    OutcomeClients targetClients = new OutcomeClients(target);
-    var targetProducer = targetClients.openProducer(null);
-    IntStream.range(0, keyCount)
-        .forEach(index -> targetClients.commitNewKey(targetProducer, prefix + index));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import io.verdict.client.Committed;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.server.backup.archive.Archive;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.BeforeEach;
@@ -127,5 +129,43 @@ abstract class BackupFixture {
     OutcomeClients restoredClients = new OutcomeClients(restored);
     restoredClients.assertError(
         restoredClients.admin.resolveOutcomeAsync(handle), ErrorCode.OUTCOME_LOST);
+  }
+
+  /** Returns a new archiver for the restarted cluster, whose logs have lost the chain's end. */
+  SimulatedArchiver restartAfterALongOutage(boolean isRolledBack) {
+    scenario.performOperation(
+        new AdminOperation.ConfigureTopic(
+            TOPIC, Map.of("retention.bytes", "1024", "segment.bytes", "1024"), List.of()));
+    scenario.runFor(Duration.ofSeconds(5));
+    List<SimulatedNode.Backup> copies =
+        cluster.nodes.stream().map(SimulatedNode::createBackup).toList();
+    commitKey(TOPIC, "lost");
+    archiver.createPoint();
+
+    Scenario second = startFromCopies(isRolledBack ? copies : copyNodes());
+    commitKeys(second, "new", 600);
+    second.runFor(Duration.ofSeconds(40));
+
+    return new SimulatedArchiver(second.context, second.cluster, store, "archiver");
+  }
+
+  List<SimulatedNode.Backup> copyNodes() {
+    cluster.nodes.forEach(SimulatedNode::killProcess);
+    return cluster.nodes.stream().map(SimulatedNode::createBackup).toList();
+  }
+
+  /** Each call starts a simulation with the same seed, so that it uses the same terms. */
+  Scenario startFromCopies(List<SimulatedNode.Backup> copies) {
+    Scenario copy = RestoredBackup.createStoppedScenario(scenario.context, cluster.plan);
+    copy.cluster.nodes.forEach(node -> node.restoreBackup(copies.get(node.getNodeId())));
+    RestoredBackup.startNodes(copy);
+    return copy;
+  }
+
+  static void commitKeys(Scenario target, String prefix, int keyCount) {
+    OutcomeClients targetClients = new OutcomeClients(target);
+    var targetProducer = targetClients.openProducer(null);
+    IntStream.range(0, keyCount)
+        .forEach(index -> targetClients.commitNewKey(targetProducer, prefix + index));
   }
 }

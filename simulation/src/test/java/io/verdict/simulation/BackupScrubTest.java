@@ -4,10 +4,13 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.common.collect.Iterables;
 import io.verdict.server.backup.archive.Manifest;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The archiver replaces a chain that has lost an older object, and no other chain. */
 class BackupScrubTest extends BackupFixture {
@@ -30,6 +33,23 @@ class BackupScrubTest extends BackupFixture {
     Manifest point = Iterables.getLast(archiver.points).manifest();
     assertThat(point.id().chain()).isEqualTo(2);
     assertThat(readRecords(startCopy(point), TOPIC).values()).containsExactly("first");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the archiver checks the older objects only once a minute",
+      withExceptions = MultipleFailuresError.class)
+  void addsNoPointToAChainThatHasLostAnOlderObject() {
+    var run = archiver.startRun(ofSeconds(1), null);
+    scenario.runFor(ofSeconds(5));
+    store.objects.remove(Iterables.find(store.objects.keySet(), name -> name.endsWith(".data")));
+    archiver.points.clear();
+
+    scenario.runFor(ofSeconds(5));
+
+    assertThat(run).isNotDone();
+    assertAll(
+        () -> assertThat(archiver.points).noneMatch(point -> point.manifest().id().chain() == 1));
   }
 
   @Test

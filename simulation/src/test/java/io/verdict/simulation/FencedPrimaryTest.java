@@ -242,9 +242,6 @@ class FencedPrimaryTest extends BackupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "fenced-primary-applies-fence-inconsistently: a fence forbids the offsets topic",
-      withExceptions = MultipleFailuresError.class)
   void namesACoordinatorForTheClustersFirstGroup() {
     assertThat(cluster.getMetadata().getTopic(OffsetsTopic.NAME)).isNull();
     standby.promoteStandby(/* isPlanned= */ true);
@@ -259,7 +256,7 @@ class FencedPrimaryTest extends BackupFixture {
 
     Errors error = kafka.callNode(broker, request);
 
-    assertAll(() -> assertThat(error).isEqualTo(Errors.NONE));
+    assertThat(error).isEqualTo(Errors.NONE);
   }
 
   private AbstractResponse callGroup(ApiMessage request) {

@@ -261,9 +261,6 @@ class FullDiskTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no node reports a waiting drain to the survey",
-      withExceptions = MultipleFailuresError.class)
   void healthNamesTheBrokerWhoseDrainWaits() {
     Scenario larger = startDrainBesideAFullReplica();
     int drainedId = larger.cluster.brokers.get(0).getNodeId();
@@ -271,7 +268,10 @@ class FullDiskTest {
 
     List<Problem> problems = HealthSurveyTest.findProblems(larger);
 
-    assertAll(() -> assertThat(problems).extracting(Problem::nodeId).contains(drainedId));
+    assertThat(problems)
+        .filteredOn(problem -> problem.kind() == Problem.Kind.DRAIN_INCOMPLETE)
+        .extracting(Problem::nodeId)
+        .containsExactly(drainedId);
   }
 
   @ParameterizedTest

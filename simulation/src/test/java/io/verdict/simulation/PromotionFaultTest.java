@@ -187,6 +187,25 @@ class PromotionFaultTest extends BackupFixture {
   }
 
   @Test
+  void refusesAPointWithADamagedObjectUntilItIsRepaired() {
+    Map<String, byte[]> intactObjects = createPointWithoutObjects();
+    intactObjects.forEach(
+        (name, contents) -> {
+          byte[] damaged = contents.clone();
+          damaged[damaged.length - 1] ^= 1;
+          store.objects.put(name, damaged);
+        });
+
+    assertThatThrownBy(() -> standby.promoteStandby(/* isPlanned= */ false))
+        .hasMessageContainingAll("does not match its checksum", "Repeat this command");
+
+    assertThat(store.objects).doesNotContainKeys("closed", "promotion");
+    store.objects.putAll(intactObjects);
+    standby.promoteStandby(/* isPlanned= */ false);
+    assertThat(readRecords(standby.startCluster(), TOPIC).values()).containsExactly("kept", "last");
+  }
+
+  @Test
   void refusesAnIncompletePointThatArrivesAfterTheProbe() {
     createPointWithoutObjects();
     String manifestName = getPathPrefix(findNewestPoint().id()) + ".manifest";

@@ -459,9 +459,7 @@ class ListenerErrorHandlerTest {
   void skipsNoRecordInAConstructedContainerWithVerdictsProcessor() throws InterruptedException {
     var container = constructContainer(useVerdictProducers());
     container.setAfterRollbackProcessor(new VerdictAfterRollbackProcessor<>());
-    container.start();
-    fixture.waitForInputEnd();
-    container.stop();
+    runUntilInputEnd(container);
     assertThat(fixture.outputValues).isEqualTo(ALL_OUTPUT);
   }
 
@@ -495,6 +493,30 @@ class ListenerErrorHandlerTest {
     assertStopsAtTheFirstRollback(constructContainer(useProducers(copy)));
   }
 
+  @Test
+  void skipsNoRecordInAConstructedContainerWithoutTransactionsButWithTheHandler()
+      throws InterruptedException {
+    var container = constructContainer(/* transactionManager= */ null);
+    VerdictErrorHandler.installHandler(container);
+    runUntilInputEnd(container);
+    assertThat(attemptCount).hasValue(FAILURE_COUNT + 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the starter reaches a container that is no bean only through its transactions",
+      withExceptions = MultipleFailuresError.class)
+  void skipsNoRecordInAConstructedContainerWithoutTransactions() throws InterruptedException {
+    runUntilInputEnd(constructContainer(/* transactionManager= */ null));
+    assertAll(() -> assertThat(attemptCount).hasValue(FAILURE_COUNT + 1));
+  }
+
+  private void runUntilInputEnd(MessageListenerContainer container) throws InterruptedException {
+    container.start();
+    fixture.waitForInputEnd();
+    container.stop();
+  }
+
   private void assertStopsAtTheFirstRollback(MessageListenerContainer container)
       throws InterruptedException {
     container.start();
@@ -516,7 +538,7 @@ class ListenerErrorHandlerTest {
   }
 
   private ConcurrentMessageListenerContainer<Object, Object> constructContainer(
-      KafkaTransactionManager<Object, Object> transactionManager) {
+      @Nullable KafkaTransactionManager<Object, Object> transactionManager) {
     var properties = new ContainerProperties(TOPIC);
     properties.setGroupId(LISTENER_ID);
     properties.setKafkaAwareTransactionManager(transactionManager);

@@ -206,8 +206,9 @@ public sealed interface BackupMessage extends Message {
    *
    * @param maxAgeMillis the age at which that point is overdue, or 0 if the archiver has no
    *     schedule
-   * @param backupId 0 from release 0.4, which sets neither of the next fields
+   * @param backupId 0 from release 0.4, which sets none of the next fields
    * @param ageMillis by the archiver's monotonic clock
+   * @param hasFailedDeletion whether its last deletion of expired chains has failed
    */
   @Tag(16)
   record ReportPoint(
@@ -216,7 +217,8 @@ public sealed interface BackupMessage extends Message {
       long maxAgeMillis,
       @TaggedField(0) long backupId,
       @TaggedField(1) String url,
-      @TaggedField(2) long ageMillis)
+      @TaggedField(2) long ageMillis,
+      @TaggedField(3) boolean hasFailedDeletion)
       implements BackupMessage {}
 
   /**

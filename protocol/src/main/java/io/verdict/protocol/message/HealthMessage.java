@@ -94,6 +94,7 @@ public sealed interface HealthMessage extends Message {
    * @param foreignNodeIds the nodes of another cluster that it has rejected recently
    * @param unconfirmedQuorumCount the elected groups of whose quorum it has no recent evidence
    * @param partitionSummary the counts of {@code partitionIds}, or null unless it is a controller
+   * @param undrainedNodeIds the draining brokers that have replicas in its metadata
    */
   @Tag(11)
   record GroupStates(
@@ -105,7 +106,8 @@ public sealed interface HealthMessage extends Message {
       int rackSharingCount,
       List<Integer> foreignNodeIds,
       int unconfirmedQuorumCount,
-      @Nullable PartitionSummary partitionSummary)
+      @Nullable PartitionSummary partitionSummary,
+      @TaggedField(0) List<Integer> undrainedNodeIds)
       implements HealthMessage {}
 
   /** Asks a controller to send {@link ReachabilityConfirmed}. It needs wire version 4. */
@@ -125,12 +127,14 @@ public sealed interface HealthMessage extends Message {
    *
    * @param backupId 0 for the reports of release 0.4
    * @param url empty for those, and if the requester may not describe the cluster
+   * @param hasFailedDeletion whether its archiver cannot delete an expired chain
    */
   record BackupAge(
       long ageMillis,
       long maxAgeMillis,
       @TaggedField(0) long backupId,
-      @TaggedField(1) String url) {
+      @TaggedField(1) String url,
+      @TaggedField(2) boolean hasFailedDeletion) {
     /**
      * Returns the oldest backup with a schedule, or else the newest. An overdue one precedes all.
      */

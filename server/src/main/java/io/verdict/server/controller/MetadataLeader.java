@@ -18,6 +18,7 @@ import io.verdict.protocol.metadata.MetadataDelta.Change;
 import io.verdict.protocol.metadata.MetadataDelta.SetBroker;
 import io.verdict.protocol.metadata.MetadataDelta.SetTopic;
 import io.verdict.protocol.metadata.MetadataImage;
+import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TimestampedIds;
 import io.verdict.protocol.metadata.TopicMetadata;
@@ -159,7 +160,7 @@ final class MetadataLeader {
           "The request id " + request.requestId() + " is reserved");
     } else if (state.isRecovering()) {
       sendResponse(queued, ErrorCode.NO_QUORUM, INCOMPLETE_RECOVERY_ERROR);
-    } else if (state.getImage().isFenced()) {
+    } else if (isForbiddenByFence(request.operation())) {
       sendResponse(
           queued,
           ErrorCode.INVALID_REQUEST,
@@ -310,13 +311,23 @@ final class MetadataLeader {
       deletionBarrier.retainRounds(listQueuedDeletions());
     }
     Iterator<QueuedRequest> iterator = queue.values().iterator();
-    while (canAppend() && !state.getImage().isFenced() && iterator.hasNext()) {
+    while (canAppend() && iterator.hasNext()) {
       QueuedRequest queued = iterator.next();
+      AdminOperation operation = queued.request.operation();
       if (loop.getMonotonicNanos() > queued.deadlineNanos
-          || (!awaitsDeletionBarrier(queued.request.operation()) && performRequest(queued))) {
+          || (!isForbiddenByFence(operation)
+              && !awaitsDeletionBarrier(operation)
+              && performRequest(queued))) {
         iterator.remove();
       }
     }
+  }
+
+  /** Readers need the offsets topic for their groups, and the fence keeps offsets out of it. */
+  private boolean isForbiddenByFence(AdminOperation operation) {
+    return state.getImage().isFenced()
+        && !(operation instanceof AdminOperation.CreateTopic creation
+            && creation.name().equals(OffsetsTopic.NAME));
   }
 
   private Set<String> listQueuedDeletions() {

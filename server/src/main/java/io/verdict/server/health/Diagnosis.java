@@ -43,9 +43,8 @@ public final class Diagnosis {
     checkPartitions();
     checkVersion();
     checkLoss();
-    survey.listBackupAges().stream()
-        .filter(BackupAge::isOverdue)
-        .forEach(this::reportOverdueBackup);
+    checkDrains();
+    survey.listBackupAges().forEach(this::checkBackup);
     survey.nodes().forEach(this::checkNode);
     cluster.impairments().forEach(this::reportImpairment);
     cluster.controllers().forEach(controller -> checkImpairment(controller.nodeId()));
@@ -193,14 +192,38 @@ public final class Diagnosis {
     }
   }
 
-  private void reportOverdueBackup(BackupAge age) {
-    problems.add(
-        new Problem(
-            Kind.BACKUP_OVERDUE,
-            null,
-            "The backup%s has had no new restore point for over %d s. Check the output of verdict backup run."
-                .formatted(
-                    age.url().isEmpty() ? "" : " " + age.url(), age.maxAgeMillis() / 1_000)));
+  private void checkBackup(BackupAge age) {
+    String subject = "The backup" + (age.url().isEmpty() ? "" : " " + age.url());
+    if (age.isOverdue()) {
+      problems.add(
+          new Problem(
+              Kind.BACKUP_OVERDUE,
+              null,
+              "%s has had no new restore point for over %d s. Check the output of verdict backup run."
+                  .formatted(subject, age.maxAgeMillis() / 1_000)));
+    }
+    if (age.hasFailedDeletion()) {
+      problems.add(
+          new Problem(
+              Kind.BACKUP_DELETION_FAILED,
+              null,
+              "%s grows, because an expired chain cannot be deleted. Check the output of verdict backup run."
+                  .formatted(subject)));
+    }
+  }
+
+  private void checkDrains() {
+    survey
+        .listGroupStates()
+        .max(Comparator.comparingLong(GroupStates::metadataVersion))
+        .map(GroupStates::undrainedNodeIds)
+        .orElse(List.of())
+        .stream()
+        .filter(cluster.getNodeIds()::contains)
+        .forEach(
+            nodeId ->
+                addNodeProblem(
+                    Kind.DRAIN_INCOMPLETE, nodeId, "is draining, and still has replicas"));
   }
 
   private void checkVersion() {

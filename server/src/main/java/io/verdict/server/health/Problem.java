@@ -49,6 +49,9 @@ public record Problem(
     UNACKNOWLEDGED_LOSS(Status.HEALTHY),
     /** The archiver is no node, so this forbids no maintenance. */
     BACKUP_OVERDUE(Status.HEALTHY),
+    BACKUP_DELETION_FAILED(Status.HEALTHY),
+    /** The broker keeps its replicas until their moves are complete. */
+    DRAIN_INCOMPLETE(Status.HEALTHY),
     /** A rolling upgrade waits for health after each node. */
     OLD_CLUSTER_VERSION(Status.HEALTHY);
 

@@ -1,5 +1,6 @@
 package io.verdict.server.node;
 
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.LatencyHistogram;
@@ -11,6 +12,7 @@ import io.verdict.protocol.message.HealthMessage.GetNodeHealth;
 import io.verdict.protocol.message.HealthMessage.GroupStates;
 import io.verdict.protocol.message.HealthMessage.LedGroup;
 import io.verdict.protocol.message.HealthMessage.NodeHealth;
+import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.Impairment;
@@ -116,7 +118,17 @@ record HealthRequests(
             isController
                 ? PartitionSummary.countPartitions(
                     metadata, filter::isVisible, context.cluster()::hasQuorum)
-                : null));
+                : null,
+            metadata.getBrokers().stream()
+                .filter(BrokerMetadata::draining)
+                .map(BrokerMetadata::nodeId)
+                .filter(nodeId -> hasReplicas(metadata, nodeId))
+                .toList()));
+  }
+
+  private static boolean hasReplicas(ClusterMetadata metadata, int nodeId) {
+    return metadata.getPartitions().stream()
+        .anyMatch(partition -> Ints.contains(partition.replicaNodeIds(), nodeId));
   }
 
   private static void addCalls(LoopMetrics metrics, CallReport report) {

@@ -54,7 +54,8 @@ class ClusterSurveyTest {
             11,
             createStatus(11, 0),
             null,
-            new GroupStates(0, List.of(), List.of(1, 2), 1, null, 0, List.of(), 0, null));
+            new GroupStates(
+                0, List.of(), List.of(1, 2), 1, null, 0, List.of(), 0, null, List.of()));
 
     assertThat(
             new Diagnosis(
@@ -89,7 +90,7 @@ class ClusterSurveyTest {
             1,
             createStatus(1, 0),
             null,
-            new GroupStates(0, List.of(), List.of(1), 1, null, 0, List.of(), 1, null));
+            new GroupStates(0, List.of(), List.of(1), 1, null, 0, List.of(), 1, null, List.of()));
 
     assertThat(new Diagnosis(createSurvey(0, node)).getProblems())
         .extracting(Problem::kind)
@@ -124,7 +125,16 @@ class ClusterSurveyTest {
         createStatus(nodeId, groups.size()),
         null,
         new GroupStates(
-            0, groups, List.of(1), 1, nodeId == 1 ? PARTITION_IDS : null, 0, List.of(), 0, null));
+            0,
+            groups,
+            List.of(1),
+            1,
+            nodeId == 1 ? PARTITION_IDS : null,
+            0,
+            List.of(),
+            0,
+            null,
+            List.of()));
   }
 
   private static ClusterSurvey.Node createOlderController(int ledGroupCount) {

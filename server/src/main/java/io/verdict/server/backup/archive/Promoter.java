@@ -39,8 +39,8 @@ public record Promoter(Archive archive) {
   }
 
   /**
-   * Returns the id of {@link #selectPoint}, if the store has the objects after its previous point.
-   * A standby's answer to a probe proves only the earlier ones.
+   * Returns the id of {@link #selectPoint}, if the objects after its previous point are intact. A
+   * standby's answer to a probe proves only the earlier ones.
    */
   public PointId checkSelectedPoint() throws IOException {
     Manifest point = selectPoint();
@@ -56,15 +56,22 @@ public record Promoter(Archive archive) {
         .orElse(0L);
   }
 
-  /** An asynchronous copy of a store can have a manifest before its objects. */
+  /**
+   * An asynchronous copy of a store can have a manifest before its objects. A standby that cannot
+   * read one never starts, so this also verifies their checksums.
+   */
   private void checkObjects(Manifest point, long checkedNumber) throws IOException {
     for (long number = checkedNumber + 1; number <= point.id().number(); number++) {
       PointId id = point.id().withNumber(number);
       for (Manifest.DataObject object : archive.readManifest(id).objects()) {
-        if (!archive.hasObject(id, object)) {
+        try {
+          for (ObjectRange range : ObjectRange.selectRanges(object, groupId -> true)) {
+            archive.readPieces(id, range);
+          }
+        } catch (ArchiveException damage) {
           throw new ArchiveException(
-              "The restore point %s is incomplete: %s is missing or truncated. Repeat this command once the store has it, or use `verdict backup restore` with an earlier point"
-                  .formatted(point.id(), Archive.getDataPath(id, object.id())));
+              "The restore point %s is incomplete. %s. Repeat this command once the store has that object intact, or use `verdict backup restore` with an earlier point"
+                  .formatted(point.id(), damage.getMessage()));
         }
       }
     }

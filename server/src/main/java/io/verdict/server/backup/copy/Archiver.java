@@ -45,6 +45,7 @@ public final class Archiver {
   private @Nullable ChainWriter nextWriter;
   private CompletableFuture<Void> nextChainCopy = Steps.completeNow();
   private CompletableFuture<?> deletion = Steps.completeNow();
+  private boolean hasFailedDeletion;
   private final ChainScrubber scrubber;
   private long nextSurveyNanos = Long.MIN_VALUE;
   private long progressNanos;
@@ -183,7 +184,8 @@ public final class Archiver {
               maxPointAge.toMillis(),
               backupId,
               archive.getUrl(),
-              Duration.ofNanos(loop.getMonotonicNanos() - pointNanos).toMillis()));
+              Duration.ofNanos(loop.getMonotonicNanos() - pointNanos).toMillis(),
+              hasFailedDeletion));
     }
   }
 
@@ -263,6 +265,7 @@ public final class Archiver {
                 })
             .whenComplete(
                 (unused, failure) -> {
+                  hasFailedDeletion = failure != null;
                   if (failure != null) {
                     listener.onFailure("Cannot delete an expired chain: " + failure);
                   }

@@ -61,9 +61,14 @@ public final class PointTracker {
    *
    * @param pointMillis by the wall clock on the disk, and by the monotonic clock on the heap
    */
-  public record Backup(long id, String url, long pointMillis, long maxAgeMillis) {
+  public record Backup(
+      long id,
+      String url,
+      long pointMillis,
+      long maxAgeMillis,
+      @TaggedField(0) boolean hasFailedDeletion) {
     Backup shiftTime(long offsetMillis) {
-      return new Backup(id, url, pointMillis + offsetMillis, maxAgeMillis);
+      return new Backup(id, url, pointMillis + offsetMillis, maxAgeMillis, hasFailedDeletion);
     }
   }
 
@@ -74,7 +79,13 @@ public final class PointTracker {
     this.worker = worker;
     for (Backup backup :
         storedPoint.backups().isEmpty() && storedPoint.wallClockMillis() > 0
-            ? List.of(new Backup(0, "", storedPoint.wallClockMillis(), storedPoint.maxAgeMillis()))
+            ? List.of(
+                new Backup(
+                    0,
+                    "",
+                    storedPoint.wallClockMillis(),
+                    storedPoint.maxAgeMillis(),
+                    /* hasFailedDeletion= */ false))
             : storedPoint.backups()) {
       backupsById.put(
           backup.id(),
@@ -100,7 +111,8 @@ public final class PointTracker {
                     getNowMillis() - backup.pointMillis(),
                     backup.maxAgeMillis(),
                     backup.id(),
-                    includesUrls ? backup.url() : ""))
+                    includesUrls ? backup.url() : "",
+                    backup.hasFailedDeletion()))
         .toList();
   }
 
@@ -117,15 +129,16 @@ public final class PointTracker {
     if (known == null && report.maxAgeMillis() > 0) {
       backupsById.remove(0L); // Its archiver may have been upgraded. If not, it reports again.
     }
+    // A single restore point says nothing about the continuous archiver of the same backup.
+    Backup schedule = report.maxAgeMillis() > 0 ? null : known;
     Backup reported =
         new Backup(
             id,
             Ascii.truncate(
                 CharMatcher.javaIsoControl().replaceFrom(report.url(), '?'), MAX_URL_LENGTH, "..."),
             known == null ? pointMillis : Math.max(pointMillis, known.pointMillis()),
-            known == null || report.maxAgeMillis() > 0
-                ? report.maxAgeMillis()
-                : known.maxAgeMillis());
+            schedule == null ? report.maxAgeMillis() : schedule.maxAgeMillis(),
+            schedule == null ? report.hasFailedDeletion() : schedule.hasFailedDeletion());
     backupsById.put(id, reported);
     if (backupsById.size() > MAX_BACKUP_COUNT) {
       backupsById.remove(
