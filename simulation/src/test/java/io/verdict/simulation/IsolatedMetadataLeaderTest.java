@@ -8,15 +8,10 @@ import io.verdict.protocol.metadata.BrokerMetadata;
 import java.time.Duration;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A metadata leader that can send, but receives nothing from other nodes. */
 class IsolatedMetadataLeaderTest {
   @Test
-  @ExpectedToFail(
-      value = "it marks healthy brokers as down before it resigns, and its successor commits that",
-      withExceptions = MultipleFailuresError.class)
   void marksNoOtherBrokerAsDown() {
     // The result depends on the phases of the brokers' heartbeats.
     for (int offsetMillis = 0; offsetMillis < 500; offsetMillis += 50) {

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ final class BrokerLiveness {
   private final EventLoop loop;
   private final ClusterMetadata metadata;
   private final Runnable changeListener;
+  private final LongSupplier confirmationAgeNanos;
   private final ReplicationTiming timing;
   private final long preferredLeaderDelayNanos;
   private final long reconnectGraceNanos;
@@ -67,12 +69,18 @@ final class BrokerLiveness {
 
   private long nextConflictWarningNanos;
 
+  /**
+   * @param confirmationAgeNanos the time since a majority confirmed this controller as the metadata
+   *     leader, or 0 on a follower
+   */
   BrokerLiveness(
       EventLoop loop,
       ClusterMetadata metadata,
       ControllerConfig config,
       ReplicationTiming timing,
+      LongSupplier confirmationAgeNanos,
       Runnable changeListener) {
+    this.confirmationAgeNanos = confirmationAgeNanos;
     this.loop = loop;
     this.metadata = metadata;
     this.changeListener = changeListener;
@@ -91,7 +99,18 @@ final class BrokerLiveness {
       return session.status;
     }
     long nowNanos = loop.getActiveNanos();
-    return nowNanos - startNanos < reconnectGraceNanos || isPossiblyIsolated(nowNanos)
+    return nowNanos - startNanos < reconnectGraceNanos
+        ? Status.UNKNOWN
+        : getSilentStatus(startNanos, nowNanos);
+  }
+
+  /**
+   * A leader that no longer receives can still append, and its successor commits those entries. So
+   * a silence counts only if a majority has answered this leader during its second half.
+   */
+  private Status getSilentStatus(long lastHeardNanos, long nowNanos) {
+    return isPossiblyIsolated(nowNanos)
+            || 2 * confirmationAgeNanos.getAsLong() > nowNanos - lastHeardNanos
         ? Status.UNKNOWN
         : Status.DOWN;
   }
@@ -268,7 +287,6 @@ final class BrokerLiveness {
       }
       isolationEndNanos = nowNanos;
     }
-    Status silentStatus = isPossiblyIsolated(nowNanos) ? Status.UNKNOWN : Status.DOWN;
     boolean changed = false;
     for (BrokerSession session : sessions.values()) {
       long sessionTimeoutNanos = getTimeoutNanos(session, timeoutNanos);
@@ -276,7 +294,7 @@ final class BrokerLiveness {
           session.exited
               ? Status.DOWN
               : nowNanos - session.lastHeartbeatNanos > sessionTimeoutNanos
-                  ? (session.isMissedByPeers ? Status.DOWN : silentStatus)
+                  ? (session.isMissedByPeers ? Status.DOWN : getSilentStatus(session.lastHeartbeatNanos, nowNanos))
                   : session.status;
       changed |= status != session.status;
       session.status = status;

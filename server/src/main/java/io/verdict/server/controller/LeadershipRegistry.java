@@ -74,6 +74,12 @@ public final class LeadershipRegistry {
     candidacyListener = listener;
   }
 
+  /** Returns 0 unless this node leads {@code groupId}. */
+  long getConfirmationAgeNanos(int groupId, long nowNanos) {
+    Confirmation confirmation = confirmations.get(groupId);
+    return confirmation == null ? 0 : nowNanos - confirmation.timeNanos;
+  }
+
   List<Leadership> getLeaderships(long nowNanos) {
     List<Leadership> leaderships = new ArrayList<>();
     for (int groupId = 0; groupId < groupIdLimit.get(); groupId++) {
