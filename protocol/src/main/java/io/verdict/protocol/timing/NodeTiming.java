@@ -26,6 +26,16 @@ public record NodeTiming(Timing timing) {
     return usesTls ? getForeignNodeTimeoutNanos() : getWitnessTimeoutNanos();
   }
 
+  /**
+   * Returns the interval at which event loops check each other. A running loop can miss two ticks,
+   * and every stall timeout is at least three.
+   */
+  public long getWatchdogTickNanos() {
+    return Math.min(
+        timing.getRoundTripNanos(),
+        Math.min(timing.getDiskStallNanos(), timing.getProcessPauseNanos()));
+  }
+
   /** Returns how long a stopping node waits for its leaderships to move, through an election. */
   public long getHandoverTimeoutNanos() {
     return 6 * timing.getDurableResponseNanos();

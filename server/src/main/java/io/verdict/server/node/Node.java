@@ -110,7 +110,7 @@ public final class Node {
     this.environment = environment;
     this.accessPolicy = accessPolicy;
     loops = environment.network().getLoops();
-    loopWatchdog = new LoopWatchdog(loops);
+    loopWatchdog = new LoopWatchdog(loops, new NodeTiming(config.timing()));
     foreignNodes = new ForeignNodes(loops.get(0), new NodeTiming(config.timing()));
     environment.network().setForeignNodeListener(foreignNodes::recordContact);
     directory =

@@ -1,8 +1,7 @@
 package io.verdict.server.runtime;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.timing.NodeTiming;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 
@@ -11,20 +10,20 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * time, so a pause of the whole process is no stall. It is thread-safe.
  */
 public final class LoopWatchdog {
-  private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
-
+  private final long tickNanos;
   private final int loopCount;
 
   /** At {@code observer * loopCount + observed}: the observer's ticks since the other's last. */
   private final AtomicLongArray missedTickCounts;
 
-  public LoopWatchdog(List<EventLoop> loops) {
+  public LoopWatchdog(List<EventLoop> loops, NodeTiming timing) {
+    tickNanos = timing.getWatchdogTickNanos();
     loopCount = loops.size();
     missedTickCounts = new AtomicLongArray(loopCount * loopCount);
     for (int index = 0; index < loopCount && loopCount > 1; index++) {
       int loopIndex = index;
       EventLoop loop = loops.get(loopIndex);
-      loop.execute(() -> loop.scheduleRepeating(TICK_NANOS, () -> recordTick(loopIndex)));
+      loop.execute(() -> loop.scheduleRepeating(tickNanos, () -> recordTick(loopIndex)));
     }
   }
 
@@ -39,7 +38,7 @@ public final class LoopWatchdog {
 
   /** Returns the time for which {@code observedIndex} has not run while {@code loopIndex} has. */
   public long getStallNanos(int loopIndex, int observedIndex) {
-    return missedTickCounts.get(loopIndex * loopCount + observedIndex) * TICK_NANOS;
+    return missedTickCounts.get(loopIndex * loopCount + observedIndex) * tickNanos;
   }
 
   private void recordTick(int loopIndex) {
