@@ -1,6 +1,5 @@
 package io.verdict.server.controller;
 
-import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.Candidacy;
 import io.verdict.protocol.message.ControllerMessage.Leadership;
@@ -94,7 +93,8 @@ public final class LeadershipRegistry {
   }
 
   private static Confirmation createConfirmation(Replica replica, long term, long timeNanos) {
-    return new Confirmation(term, timeNanos, replica.getAppendError() == ErrorCode.DISK_FULL);
+    boolean diskFull = replica.getGroupId() != GroupIds.METADATA && replica.lacksMajorityWithSpace();
+    return new Confirmation(term, timeNanos, diskFull);
   }
 
   private void recordConfirmation(

@@ -40,6 +40,12 @@ public interface Replica {
   /** Returns NONE, or why a new request must be refused: NOT_LEADER, NO_QUORUM and so on. */
   ErrorCode getAppendError();
 
+  /**
+   * Returns whether this replica is elected, and full disks leave no majority with space. Unlike
+   * {@link #getAppendError}, it tells that before the term's first commit.
+   */
+  boolean lacksMajorityWithSpace();
+
   /** See {@link GroupLog#invalidateSnapshot}. */
   void invalidateSnapshot();
 

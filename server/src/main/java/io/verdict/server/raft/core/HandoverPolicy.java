@@ -122,7 +122,7 @@ final class HandoverPolicy {
       continueHandover(leader);
     } else if (nowNanos - Math.max(leader.getStartNanos(), diskSpaceNanos)
         >= timing.getCampaignTimeoutNanos()) {
-      // Heartbeats have by now shown which followers are full too; a new link does not know it.
+      // Heartbeats have by now shown which followers are full too.
       startHandover(leader, NO_NODE, "its disk is full");
     } else if (!log.getCommittedMembership().voters().contains(replica.getMember())
         && log.isMembershipCommitted()) {

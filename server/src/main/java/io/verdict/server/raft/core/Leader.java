@@ -264,9 +264,17 @@ public final class Leader implements Role {
         || !hasMajority(replicator -> replicator.isInContact() && !replicator.isDiskFull());
   }
 
+  private boolean isNewTerm() {
+    return host.getNowNanos() - startNanos < host.getTiming().getContactTimeoutNanos();
+  }
+
+  boolean lacksMajorityWithSpace() {
+    return (isNewTerm() || hasQuorum()) && !mayMajorityHaveSpace();
+  }
+
   /** If so, another leader will take over or a follower will answer, and a retry may succeed. */
   private boolean mayMajorityHaveSpace() {
-    boolean isNewTerm = host.getNowNanos() - startNanos < host.getTiming().getContactTimeoutNanos();
+    boolean isNewTerm = isNewTerm();
     int voterCount = voter && !host.getStore().isDiskFull() ? 1 : 0;
     for (Replicator replicator : replicators) {
       // A new leader has not heard from every follower yet.

@@ -34,7 +34,8 @@ public final class PeerLink {
   private long nextHeartbeatNanos;
   private long healthySinceNanos;
 
-  PeerLink(RaftHost host, Connection connection) {
+  PeerLink(RaftHost host, Connection connection, boolean diskFull) {
+    this.diskFull = diskFull;
     this.host = host;
     this.connection = connection;
     batcher =

@@ -1,5 +1,7 @@
 package io.verdict.server.raft.core;
 
+import java.util.Set;
+import java.util.HashSet;
 import static java.math.RoundingMode.CEILING;
 import static java.util.Objects.requireNonNull;
 
@@ -77,6 +79,10 @@ public final class RaftHost implements ReplicaHost, HealthContext {
   private final Int2ObjectHashMap<RaftReplica> replicas = new Int2ObjectHashMap<>();
   private final List<RaftReplica> electedReplicas = new ArrayList<>();
   private final Map<Connection, PeerLink> links = new LinkedHashMap<>();
+
+  /** Outlives the links, so that a new leader knows at once which followers are full. */
+  private final Set<Connection> fullPeerConnections = new HashSet<>();
+
   private final ArrayDeque<RaftReplica> flushQueue = new ArrayDeque<>();
   private final ArrayDeque<RaftReplica> pollQueue = new ArrayDeque<>();
   private final ArrayDeque<SyncWaiter> syncWaiters = new ArrayDeque<>();
@@ -356,6 +362,11 @@ public final class RaftHost implements ReplicaHost, HealthContext {
               store.getSyncedWalPosition(), stalled, store.isDiskFull(), heartbeat.sendNanos()));
     } else if (message instanceof HeartbeatResponse response) {
       peerMonitor.recordResponse(connection, response.sendNanos());
+      if (response.diskFull()) {
+        fullPeerConnections.add(connection);
+      } else {
+        fullPeerConnections.remove(connection);
+      }
       PeerLink link = links.get(connection);
       if (link != null) {
         link.handleHeartbeatResponse(response);
@@ -411,6 +422,7 @@ public final class RaftHost implements ReplicaHost, HealthContext {
 
   private void handleClose(Connection connection) {
     sharedConnections.removeConnection(connection);
+    fullPeerConnections.remove(connection);
     PeerLink link = links.remove(connection);
     if (link != null) {
       link.handleClose();
@@ -532,7 +544,7 @@ public final class RaftHost implements ReplicaHost, HealthContext {
     Connection connection = getAppendConnection(nodeId, groupId);
     return connection == null
         ? null
-        : links.computeIfAbsent(connection, key -> new PeerLink(this, key));
+        : links.computeIfAbsent(connection, key -> new PeerLink(this, key, fullPeerConnections.contains(key)));
   }
 
   void recordPosition(Connection connection, long walPosition) {

@@ -475,6 +475,11 @@ public final class RaftReplica implements ReplicaContext {
   }
 
   @Override
+  public boolean lacksMajorityWithSpace() {
+    return role instanceof Leader leader && leader.lacksMajorityWithSpace();
+  }
+
+  @Override
   public void invalidateSnapshot() {
     storage.invalidateSnapshot();
   }
