@@ -77,7 +77,7 @@ public record ClusterStatus(
   public static ClusterStatus describeCluster(ClusterDescription description, ClusterView view) {
     return new ClusterStatus(
         description.clusterId(),
-        description.controllers(),
+        description.listKnownControllers(),
         view.getMetadata().getBrokers().stream()
             .sorted(Comparator.comparingInt(BrokerMetadata::nodeId))
             .toList(),

@@ -6,14 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.metadata.ClusterDescription.Controller;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class ControllerListTest {
   private final Scenario scenario = Scenario.startCluster(5, 3, 1);
@@ -60,9 +59,6 @@ class ControllerListTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "shorter-list-hides-leaders: a node subscribes only to the listed controllers",
-      withExceptions = MultipleFailuresError.class)
   void seesEveryQuorumWithAShorterList() {
     restartWithThreeControllers(0);
 
@@ -72,9 +68,6 @@ class ControllerListTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "shorter-list-hides-leaders: a leader replicates only to the listed controllers",
-      withExceptions = MultipleFailuresError.class)
   void everyLogHasALeaderWhileTheLastRemainingControllerRestarts() {
     restartWithThreeControllers(0);
     restartWithThreeControllers(1);
@@ -90,9 +83,6 @@ class ControllerListTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "shorter-list-hides-leaders: a client adopts the list of one node",
-      withExceptions = MultipleFailuresError.class)
   void clientWithAShorterListLooksUpKeys() {
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       restartWithThreeControllers(nodeId);
@@ -108,6 +98,30 @@ class ControllerListTest {
 
     assertAll(() -> assertThat(lookups).allMatch(CompletableFuture::isDone));
     assertThat(lookups).noneMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  void keepsRemovedControllersAcrossRestartsUntilTheyHaveLostTheirVotes() {
+    SimulatedNode node = scenario.cluster.nodes.get(0);
+    var removed = node.config.controllers().subList(3, 5);
+    restartWithThreeControllers(0);
+    restartWithThreeControllers(0);
+    assertUnlistedControllers(node, removed);
+
+    restartWithThreeControllers(1);
+    restartWithThreeControllers(2);
+    scenario.cluster.nodes.subList(3, 5).forEach(SimulatedNode::killProcess);
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertUnlistedControllers(node, List.of());
+  }
+
+  private static void assertUnlistedControllers(SimulatedNode node, List<Controller> expected) {
+    assertThat(node.getLoops())
+        .isNotEmpty()
+        .map(
+            loop -> requireNonNull(loop.context().cluster().getDescription()).unlistedControllers())
+        .containsOnly(expected);
   }
 
   private List<Integer> listElectedGroupIds() {

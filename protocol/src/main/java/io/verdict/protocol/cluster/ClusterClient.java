@@ -327,7 +327,8 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     }
   }
 
-  private void setDescription(ClusterDescription received) {
+  /** Replaces the description, unless {@code received} is that of another cluster. */
+  public void setDescription(ClusterDescription received) {
     lastContactNanos = loop.getActiveNanos();
     if (description == null) {
       electedLeaders = new ElectedLeader[GroupIds.getShardGroupId(received.shardCount())];
@@ -340,7 +341,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     }
     if (!received.equals(description)) {
       description = received;
-      subscriptions.setControllers(received.controllers());
+      subscriptions.setControllers(received.listKnownControllers());
       listeners.forEach(listener -> listener.onMetadataChange(new int[0]));
     }
   }
@@ -447,7 +448,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
 
   private @Nullable Address getControllerAddress(int nodeId) {
     if (description != null) {
-      for (ClusterDescription.Controller controller : description.controllers()) {
+      for (ClusterDescription.Controller controller : description.listKnownControllers()) {
         if (controller.nodeId() == nodeId) {
           return controller.address();
         }

@@ -114,7 +114,7 @@ public final class LinkRouter implements AutoCloseable {
 
   private boolean isController(int nodeId) {
     ClusterDescription description = Objects.requireNonNull(topology.getDescription());
-    for (ClusterDescription.Controller controller : description.controllers()) {
+    for (ClusterDescription.Controller controller : description.listKnownControllers()) {
       if (controller.nodeId() == nodeId) {
         return true;
       }

@@ -294,7 +294,9 @@ final class BrokerLiveness {
           session.exited
               ? Status.DOWN
               : nowNanos - session.lastHeartbeatNanos > sessionTimeoutNanos
-                  ? (session.isMissedByPeers ? Status.DOWN : getSilentStatus(session.lastHeartbeatNanos, nowNanos))
+                  ? (session.isMissedByPeers
+                      ? Status.DOWN
+                      : getSilentStatus(session.lastHeartbeatNanos, nowNanos))
                   : session.status;
       changed |= status != session.status;
       session.status = status;

@@ -110,7 +110,7 @@ public final class BrokerRegistration {
     BrokerHeartbeat heartbeat = new BrokerHeartbeat(address, rack, diskImpaired, shuttingDown);
     ClusterView cluster = context.cluster();
     for (ClusterDescription.Controller controller :
-        Objects.requireNonNull(cluster.getDescription()).controllers()) {
+        Objects.requireNonNull(cluster.getDescription()).listKnownControllers()) {
       Connection connection = cluster.getConnection(controller.nodeId(), GroupIds.METADATA);
       if (connection != null) {
         connection.send(heartbeat);

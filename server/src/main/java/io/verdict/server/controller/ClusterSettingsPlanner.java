@@ -37,7 +37,7 @@ record ClusterSettingsPlanner(
 
   private int findCommonVersion() {
     return IntStream.concat(
-            Objects.requireNonNull(cluster.getDescription()).controllers().stream()
+            Objects.requireNonNull(cluster.getDescription()).listKnownControllers().stream()
                 .mapToInt(ClusterDescription.Controller::nodeId),
             metadata.getBrokers().stream().mapToInt(BrokerMetadata::nodeId))
         .map(this::getSupportedVersion)

@@ -80,7 +80,14 @@ public final class Controller {
     this.failedBrokers = failedBrokers;
     EventLoop loop = context.loop();
     timing = new ReplicationTiming(context.cluster().getTiming());
-    liveness = new BrokerLiveness(loop, state.getImage(), config, timing, () -> leaderships.getConfirmationAgeNanos(GroupIds.METADATA, loop.getMonotonicNanos()), this::onLivenessChange);
+    liveness =
+        new BrokerLiveness(
+            loop,
+            state.getImage(),
+            config,
+            timing,
+            () -> leaderships.getConfirmationAgeNanos(GroupIds.METADATA, loop.getMonotonicNanos()),
+            this::onLivenessChange);
     impairments =
         new ImpairmentDetector(
             loop, state.getImage(), liveness, traffic, timing, this::onLivenessChange);

@@ -93,7 +93,8 @@ public final class LeadershipRegistry {
   }
 
   private static Confirmation createConfirmation(Replica replica, long term, long timeNanos) {
-    boolean diskFull = replica.getGroupId() != GroupIds.METADATA && replica.lacksMajorityWithSpace();
+    boolean diskFull =
+        replica.getGroupId() != GroupIds.METADATA && replica.lacksMajorityWithSpace();
     return new Confirmation(term, timeNanos, diskFull);
   }
 

@@ -61,7 +61,7 @@ public final class ServiceReporter {
   /** Skips the controllers that are unconnected. */
   static void sendToControllers(ClusterView cluster, Message message) {
     for (ClusterDescription.Controller controller :
-        Objects.requireNonNull(cluster.getDescription()).controllers()) {
+        Objects.requireNonNull(cluster.getDescription()).listKnownControllers()) {
       Connection connection = cluster.getConnection(controller.nodeId(), GroupIds.METADATA);
       if (connection != null && connection.isOpen()) {
         connection.send(message);

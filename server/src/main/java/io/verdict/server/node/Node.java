@@ -82,6 +82,7 @@ public final class Node {
   private final LoopWatchdog loopWatchdog;
   private final DataDirectory directory;
   private final PositionStore positions;
+  private final UnlistedControllers unlistedControllers;
   private final ForeignNodes foreignNodes;
   private final Worker identityWorker;
   private final List<GenerationFence> fences;
@@ -124,6 +125,7 @@ public final class Node {
     positions =
         new PositionStore(
             environment.disk(), config.nodeId(), config.advertisedListener(), config.controllers());
+    unlistedControllers = new UnlistedControllers(positions);
     identityWorker = environment.workers().createWorker("identity");
     fences =
         Stream.generate(() -> new GenerationFence(directory, identityWorker))
@@ -348,6 +350,8 @@ public final class Node {
     Controller controller = null;
     Coordinator coordinator = null;
     if (config.roles().contains(Role.CONTROLLER)) {
+      raft.getPeerMonitor()
+          .addListener(() -> unlistedControllers.updateDescription(loopIndex, raft, cluster));
       LossPolicy lossPolicy = createLossPolicy();
       if (loopIndex == 0) {
         controller =

@@ -105,7 +105,7 @@ public final class OrphanedTransactions {
       return;
     }
     for (ClusterDescription.Controller peer :
-        requireNonNull(cluster.getDescription()).controllers()) {
+        requireNonNull(cluster.getDescription()).listKnownControllers()) {
       Connection connection =
           peer.nodeId() == nodeId ? null : cluster.getConnection(peer.nodeId(), shardGroupId);
       if (connection != null && connection.isWritable() && connection.isOpen()) {

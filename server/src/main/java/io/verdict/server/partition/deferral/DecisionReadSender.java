@@ -126,7 +126,7 @@ public final class DecisionReadSender {
     Read last = lastConclusiveReadByShard.get(shard);
     return last != null && nowNanos - last.sendNanos() < getReadIntervalNanos.getAsLong() * 2
         ? last.answers().keySet().stream().map(ReplicaId::nodeId).toList()
-        : requireNonNull(cluster.getDescription()).controllers().stream()
+        : requireNonNull(cluster.getDescription()).listKnownControllers().stream()
             .map(ClusterDescription.Controller::nodeId)
             .toList();
   }

@@ -1,7 +1,5 @@
 package io.verdict.server.raft.core;
 
-import java.util.Set;
-import java.util.HashSet;
 import static java.math.RoundingMode.CEILING;
 import static java.util.Objects.requireNonNull;
 
@@ -46,9 +44,11 @@ import io.verdict.server.runtime.LossMeter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -544,7 +544,8 @@ public final class RaftHost implements ReplicaHost, HealthContext {
     Connection connection = getAppendConnection(nodeId, groupId);
     return connection == null
         ? null
-        : links.computeIfAbsent(connection, key -> new PeerLink(this, key, fullPeerConnections.contains(key)));
+        : links.computeIfAbsent(
+            connection, key -> new PeerLink(this, key, fullPeerConnections.contains(key)));
   }
 
   void recordPosition(Connection connection, long walPosition) {
