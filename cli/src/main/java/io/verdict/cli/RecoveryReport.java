@@ -113,7 +113,7 @@ record RecoveryReport(
             group.lastIndex(),
             group.provenIndex(),
             group.incomplete()
-                ? " That replica may lack compacted records, so keys of any age may be lost."
+                ? " That replica may lack compacted records, so keys of any age may be lost, unless its former-group-* directories have them."
                 : "",
             group.archivedNodeIds().isEmpty()
                 ? ""

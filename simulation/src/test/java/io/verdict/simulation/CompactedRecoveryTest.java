@@ -29,6 +29,7 @@ import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTop
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -87,9 +88,6 @@ class CompactedRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "catch-up-recovery-serves-overwritten-values: a snapshot discards the former log",
-      withExceptions = MultipleFailuresError.class)
   void keepsTheKeysThatTheOnlySurvivorHadBeforeItsCatchUp() throws IOException {
     List<SimulatedNode> hosts = createTopic(3, 1);
     scenario.waitUntilReplicated();
@@ -97,8 +95,89 @@ class CompactedRecoveryTest {
 
     recoverWithout(hosts.subList(0, 2));
 
-    Set<String> keys = readKeys();
-    assertAll(() -> assertThat(keys).contains("key0", "key1", "key2", "key3"));
+    assertThat(readKeys()).contains("key0", "key1", "key2", "key3");
+    assertThat(listFormerLogs(hosts.get(2))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void keepsTheKeysOfASurvivorWithoutAnyChunk(int earlierPassCount) throws IOException {
+    List<SimulatedNode> hosts = createTopic(3, earlierPassCount);
+    dropsFirstChunk = true;
+    interruptCopyAfterFirstChunk(hosts.get(2));
+
+    runRecoveryWithout(hosts.subList(0, 2));
+
+    assertThat(clients.readBatches(groupId, 0).status())
+        .isNotEqualTo(ReadResult.Status.OFFSET_OUT_OF_RANGE);
+    // Another replica must not take over before the records are back in the log.
+    hosts.get(2).killProcess();
+    scenario.runFor(Duration.ofSeconds(3));
+    hosts.get(2).startProcess();
+    scenario.runFor(Duration.ofSeconds(40));
+    scenario.waitUntilReplicated();
+    assertThat(readKeys()).contains("key0", "key1", "key2", "key3");
+  }
+
+  @Test
+  void keepsTheKeysFromBeforeTwoSnapshots() throws IOException {
+    List<SimulatedNode> hosts = createTopic(3, 1);
+    interruptCopyAfterFirstChunk(hosts.get(2));
+    hosts.get(2).killProcess();
+    commitRecord("latest", "value");
+    compactTopic();
+    resumeCopyUntilFirstChunk(hosts.get(2));
+    assertThat(listFormerLogs(hosts.get(2))).hasSize(2);
+
+    recoverWithout(hosts.subList(0, 2));
+
+    assertThat(readKeys()).contains("key0", "key1", "key2", "key3");
+  }
+
+  @Test
+  void revivesNoDeletedOrAbortedRecordOfAFormerLog() throws IOException {
+    List<SimulatedNode> hosts = createTopic(3, 0);
+    commitRecord("deleted", "value");
+    commitRecord("tombstone", "deleted", null);
+    var producer = clients.openProducer(null);
+    var transaction = producer.beginTransaction();
+    producer.sendRecord(transaction, new ProducerRecord<>("table", "aborted", "value"));
+    clients.waitFor(producer.flushTransactionAsync(transaction));
+    clients.waitFor(producer.abortTransactionAsync(transaction));
+    scenario.runFor(Duration.ofSeconds(1));
+    interruptCopyAfterFirstChunk(hosts.get(2));
+    recoverWithout(hosts.subList(0, 2));
+    assertThat(readLatestValues()).containsEntry("deleted", null).doesNotContainKey("aborted");
+
+    configureTopic("delete.retention.ms", "1000");
+    commitRecord("new", "value");
+    compactTopic();
+
+    assertThat(readKeys()).containsExactly("key0", "key1", "key2", "key3", "new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesTheFormerLogAfterTheCatchUpOrForItsSpace(boolean isDiskFull) {
+    SimulatedNode follower = createTopic(3, 1).get(2);
+    interruptCopyAfterFirstChunk(follower);
+    scenario.runFor(Duration.ofSeconds(15));
+    assertThat(listFormerLogs(follower)).hasSize(1);
+
+    if (isDiskFull) {
+      fillDisk(follower);
+    } else {
+      scenario.simulation.setInterceptor((source, target, message) -> 0);
+    }
+    scenario.runFor(Duration.ofSeconds(15));
+
+    assertThat(listFormerLogs(follower)).isEmpty();
+  }
+
+  private static List<String> listFormerLogs(SimulatedNode node) {
+    return node.disk.listFiles().stream()
+        .filter(path -> path.matches("former-group-[^/]+/checkpoint/current"))
+        .toList();
   }
 
   @ParameterizedTest
@@ -609,7 +688,7 @@ class CompactedRecoveryTest {
     commitRecord(key, key, value);
   }
 
-  private void commitRecord(String idempotencyKey, String key, String value) {
+  private void commitRecord(String idempotencyKey, String key, @Nullable String value) {
     var producer = clients.openProducer(null);
     var records = List.of(new ProducerRecord<>("table", key, value));
     assertThat(clients.waitFor(producer.commitRecordsAsync(idempotencyKey, null, records)))
@@ -638,7 +717,8 @@ class CompactedRecoveryTest {
                       .forEach(
                           record ->
                               values.put(
-                                  Utils.utf8(record.key()), Utils.utf8(record.value()).strip())));
+                                  Utils.utf8(record.key()),
+                                  record.hasValue() ? Utils.utf8(record.value()).strip() : null)));
       offset = result.nextOffset();
     }
     return values;

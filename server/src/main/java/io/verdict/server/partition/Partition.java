@@ -35,8 +35,11 @@ import io.verdict.server.partition.write.RequestBudget;
 import io.verdict.server.partition.write.WriteFinder;
 import io.verdict.server.partition.write.WriteHandler;
 import io.verdict.server.raft.EntryPrefetcher;
+import io.verdict.server.raft.FormerLogs;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.ReplicaHost;
+import io.verdict.server.raft.Snapshot;
+import io.verdict.server.raft.SnapshotContent;
 import io.verdict.server.raft.StateMachine;
 import java.util.List;
 import java.util.Map;
@@ -148,6 +151,12 @@ public final class Partition {
   public long getDiscardedEndOffset() {
     long endOffset = sourceOffsets.discardedEndOffset();
     return state.compactedLog.getEndOffset() < endOffset ? endOffset : 0;
+  }
+
+  /** Returns whether a recovery has ended a catch-up, and former logs must complete this one. */
+  public boolean needsFormerLogs() {
+    return !replica.getLogReader().getFormerLogs().isEmpty()
+        && state.gaps.hasGapEndingAbove(sourceOffsets.compactedEndOffset());
   }
 
   /** The checkpoint that deletes the segments below {@code startOffset} also stores that offset. */
@@ -570,6 +579,27 @@ public final class Partition {
           Math.max(log.getStartOffset(), replica.isLeader() ? 0 : getSourceStartOffset());
       return attachSourceOffsets(
           snapshot, new SourceOffsets(startOffset, compactedEndOffset, getDiscardedEndOffset()));
+    }
+
+    @Override
+    public boolean canExportSnapshot() {
+      return !needsFormerLogs();
+    }
+
+    /** The snapshot precedes its compacted records, so until then this log may be the last copy. */
+    @Override
+    public void prepareImport(Snapshot snapshot, Runnable onReady) {
+      byte[] exported = SnapshotContent.decode(snapshot).state();
+      FormerLogs formerLogs = replica.getLogReader().getFormerLogs();
+      if (PartitionSnapshot.splitSnapshot(exported).sourceOffsets().compactedEndOffset() > 0
+          && replica.getLastIndex() > 0
+          && !replica.isDiskFull()
+          && context.supportsVersion(Versions.V5)) {
+        formerLogs.addCurrentLog(snapshot.term(), onReady);
+      } else {
+        formerLogs.deleteLogs();
+        onReady.run();
+      }
     }
 
     @Override

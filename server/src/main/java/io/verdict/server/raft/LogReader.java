@@ -45,6 +45,8 @@ public interface LogReader {
   /** Deletes the segments that end at or before {@code index}, once a checkpoint covers them. */
   void deleteSegmentsThrough(long index);
 
+  FormerLogs getFormerLogs();
+
   /** Consecutive entries. */
   record EntryRange(long firstIndex, List<LogEntry> entries) {}
 

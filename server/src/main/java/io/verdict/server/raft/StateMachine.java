@@ -19,6 +19,16 @@ public interface StateMachine {
     return state;
   }
 
+  /** Returns false while no other replica may copy this one, because it could then lead. */
+  default boolean canExportSnapshot() {
+    return true;
+  }
+
+  /** Runs {@code onReady} once the exported {@code snapshot} may replace the log. */
+  default void prepareImport(Snapshot snapshot, Runnable onReady) {
+    onReady.run();
+  }
+
   /** Returns the form in which this replica stores an exported snapshot, which replaces its log. */
   default byte[] importSnapshot(byte[] state) {
     return state;

@@ -29,4 +29,9 @@ record GroupState(
     return new GroupState(
         groupId, 0, currentTerm, votedFor, base.index(), base, terms, List.of(), List.of());
   }
+
+  GroupState withCommitIndex(long index) {
+    return new GroupState(
+        groupId, walPosition, currentTerm, votedFor, index, snapshot, terms, segments, entries);
+  }
 }

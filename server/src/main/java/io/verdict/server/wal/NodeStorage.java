@@ -10,8 +10,10 @@ import io.verdict.server.raft.LogStore;
 import io.verdict.server.runtime.WorkerMonitor;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -183,9 +185,12 @@ public final class NodeStorage implements AutoCloseable {
   }
 
   private void start(List<GroupState> groups) throws IOException {
+    Map<Integer, StoredLog> logsByGroupId = new HashMap<>();
     for (GroupState group : groups) {
-      stores.get(GroupIds.getLoopIndex(group.groupId(), stores.size())).addLog(group);
+      LoopLogStore store = stores.get(GroupIds.getLoopIndex(group.groupId(), stores.size()));
+      logsByGroupId.put(group.groupId(), store.addLog(group));
     }
+    StoredFormerLogs.loadLogs(disk, logsByGroupId);
     checkFreeSpace();
     firstLoop.execute(this::runMaintenance);
   }

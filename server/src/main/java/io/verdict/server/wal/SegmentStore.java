@@ -121,6 +121,14 @@ final class SegmentStore {
         });
   }
 
+  Disk getDisk() {
+    return disk;
+  }
+
+  void runAfterQueuedWrites(Worker.Task task) {
+    writeWorker.submit(task);
+  }
+
   void runAfterQueuedReads(Runnable callback) {
     readWorker.submit(callback::run);
   }

@@ -25,6 +25,7 @@ final class StoredLog implements GroupLog {
   private final CacheBudget budget;
   private final StorageConfig config;
   private final long recoveredCommitIndex;
+  private final StoredFormerLogs formerLogs;
   private final List<LogSegment> segments = new ArrayList<>();
 
   private @Nullable Owner owner;
@@ -65,6 +66,7 @@ final class StoredLog implements GroupLog {
     this.segmentStore = segmentStore;
     this.budget = budget;
     this.config = config;
+    this.formerLogs = new StoredFormerLogs(this, loop, segmentStore);
     this.recoveredCommitIndex = state.commitIndex();
     this.currentTerm = state.currentTerm();
     this.votedFor = state.votedFor();
@@ -239,7 +241,13 @@ final class StoredLog implements GroupLog {
     loadState(GroupState.createEmpty(groupId, currentTerm, votedFor, newSnapshot));
   }
 
+  @Override
+  public StoredFormerLogs getFormerLogs() {
+    return formerLogs;
+  }
+
   void delete() {
+    formerLogs.deleteLogs();
     logChange(new WalRecord.Delete(groupId));
     discardContents();
     deleted = true;

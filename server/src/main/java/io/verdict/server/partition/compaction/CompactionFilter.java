@@ -36,6 +36,7 @@ public final class CompactionFilter {
   private static final byte[] EMPTY = {};
 
   private final long startOffset;
+  private final long unindexedOffset;
   private final long dirtyOffset;
   private final Set<Long> producerIds;
   private final LatestOffsets latestOffsets;
@@ -45,14 +46,20 @@ public final class CompactionFilter {
   /**
    * Creates the filter of a pass from the log start offset {@code startOffset}.
    *
+   * @param unindexedOffset the first offset whose record may overwrite an earlier one
    * @param dirtyOffset the first offset that no pass has compacted
    * @param producerIds the idempotent producers that have sequence state
    */
   public CompactionFilter(
-      long startOffset, long dirtyOffset, long endOffset, Set<Long> producerIds) {
+      long startOffset,
+      long unindexedOffset,
+      long dirtyOffset,
+      long endOffset,
+      Set<Long> producerIds) {
     this.latestOffsets =
-        new LatestOffsets((int) Math.min(MAX_KEY_COUNT, Math.max(0, endOffset - dirtyOffset)));
+        new LatestOffsets((int) Math.min(MAX_KEY_COUNT, Math.max(0, endOffset - unindexedOffset)));
     this.startOffset = startOffset;
+    this.unindexedOffset = unindexedOffset;
     this.dirtyOffset = dirtyOffset;
     this.producerIds = producerIds;
   }
@@ -79,7 +86,7 @@ public final class CompactionFilter {
           .computeIfAbsent(batch.producerId(), id -> EvictingQueue.create(RETRIABLE_BATCH_COUNT))
           .add(batch.baseOffset());
     }
-    if (batch.endOffset() > dirtyOffset) {
+    if (batch.endOffset() > unindexedOffset && batch.records().length > 0) {
       RecordBatches.visitRecords(
           batch.records(),
           record -> {

@@ -101,7 +101,11 @@ final class CompactionPass {
             producerIds.add(owner.producerId());
           }
         });
-    filter = new CompactionFilter(chunkStartOffset, dirtyOffset, endOffset, producerIds);
+    long unindexedOffset =
+        logsIndexedEndOffset ? state.compactedLog.getUnindexedOffset() : dirtyOffset;
+    filter =
+        new CompactionFilter(
+            chunkStartOffset, unindexedOffset, dirtyOffset, endOffset, producerIds);
   }
 
   void indexKeys() {
@@ -247,7 +251,12 @@ final class CompactionPass {
             return;
           }
           readOffset = Math.min(page.nextOffset(), endOffset);
-          queue.runOnWorker(() -> page.batches().forEach(visitor), onVisited);
+          queue.runOnWorker(
+              () ->
+                  page.batches().stream()
+                      .filter(batch -> batch.baseOffset() < endOffset)
+                      .forEach(visitor),
+              onVisited);
         };
     PartitionReader reader = partition.getReader();
     if (!cleaner.isCurrent(config)) {
@@ -280,7 +289,7 @@ final class CompactionPass {
     return result.status() == ReadResult.Status.OK ? new Page(batches, result.nextOffset()) : null;
   }
 
-  private static int getMaxSize(CompactedBatch batch) {
+  static int getMaxSize(CompactedBatch batch) {
     return batch.records().length + MAX_BATCH_OVERHEAD_BYTES;
   }
 }

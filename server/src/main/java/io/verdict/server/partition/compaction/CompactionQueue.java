@@ -36,7 +36,7 @@ public final class CompactionQueue {
   }
 
   /** Runs {@code task} on the worker, and then {@code callback} on the event loop. */
-  void runOnWorker(Runnable task, Runnable callback) {
+  void runOnWorker(Worker.Task task, Runnable callback) {
     worker.submit(
         () -> {
           task.run();

@@ -1,5 +1,6 @@
 package io.verdict.server.partition.compaction;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
@@ -14,12 +15,14 @@ import io.verdict.server.partition.log.CompactedLog.Chunk;
 import io.verdict.server.partition.log.ControlEntry;
 import io.verdict.server.partition.log.OffsetGaps;
 import io.verdict.server.partition.log.SegmentHeads.Head;
+import io.verdict.server.partition.read.CompactedReader.Page;
 import io.verdict.server.raft.LogReader.Segment;
 import io.verdict.server.raft.Replica;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,8 @@ public final class PartitionCleaner {
   private boolean isPassWaiting;
 
   private boolean hasOversizedBatch;
+  private @Nullable LostRangeReader lostRangeReader;
+  private boolean isReadingLostRange;
 
   /** A pass's entry is unapplied, possibly after that pass has ended, so no other may start. */
   private boolean isPassEntryPending;
@@ -221,6 +226,7 @@ public final class PartitionCleaner {
       skipLostRange(config, missing);
       return;
     }
+    lostRangeReader = null;
     if (firstWriteOffset > log.getEndOffset()) {
       startOffset = Math.max(startOffset, firstWriteOffset);
     }
@@ -239,16 +245,17 @@ public final class PartitionCleaner {
   /** Only a recovery makes a leader lack a chunk, and it logs an offset gap. */
   private boolean isLostByRecovery(OffsetGaps.Gap missing) {
     return log.containsOffset(missing.startOffset())
+        || partition.needsFormerLogs()
         || (log.hasChunks() && partition.getState().gaps.hasGapEndingAbove(missing.endOffset()));
   }
 
   /**
-   * Lets readers and passes skip lost records. The lost records may have overwritten keys of the
-   * chunks before them. So it first drops the chunks that are known to be deleted, and empties
-   * those that are older than the records that this replica has discarded.
+   * Replaces lost records by those of the former logs, or by none. The lost records may have
+   * overwritten keys of the chunks before them. So it first drops the chunks that are known to be
+   * deleted, and replaces those that are older than the records that this replica has discarded.
    */
   private void skipLostRange(TopicConfig config, OffsetGaps.Gap missing) {
-    if (!pendingEntries.isEmpty()) {
+    if (!pendingEntries.isEmpty() || isReadingLostRange) {
       return;
     }
     // Transactions may be open above the chunks.
@@ -258,17 +265,55 @@ public final class PartitionCleaner {
     } else {
       OffsetGaps.Gap range =
           requireNonNullElse(log.findOutdatedRange(partition.getDiscardedEndOffset()), missing);
-      appendEntry(
-          index ->
-              CompactionPass.createEntry(
-                  index,
-                  range.startOffset(),
-                  range.endOffset(),
-                  /* indexedEndOffset= */ 0,
-                  List.of(),
-                  getTimeMillis()),
-          error -> continueMaintenance(config, error));
+      if (!partition.needsFormerLogs()) {
+        replaceRange(config, range, new Page(List.of(), range.endOffset()));
+      } else if (range.startOffset() < partition.getSourceStartOffset()) {
+        long endOffset = Math.min(range.endOffset(), partition.getSourceStartOffset());
+        replaceRange(config, range, new Page(List.of(), endOffset));
+      } else {
+        copyFromFormerLogs(config, range);
+      }
     }
+  }
+
+  private void copyFromFormerLogs(TopicConfig config, OffsetGaps.Gap range) {
+    ErrorCode error = replica.getAppendError();
+    if (error == ErrorCode.DISK_FULL && !replica.hasReserveForCopy()) {
+      LOG.warn("Records of a former log wait for disk space: groupId={}", replica.getGroupId());
+      return;
+    } else if (error != ErrorCode.DISK_FULL && error != ErrorCode.NONE) {
+      return;
+    }
+    if (lostRangeReader == null) {
+      lostRangeReader =
+          new LostRangeReader(
+              replica.getGroupId(), replica.getLogReader().getFormerLogs().listDirectories());
+    }
+    LostRangeReader reader = lostRangeReader;
+    long timeMillis = getTimeMillis();
+    AtomicReference<Page> page = new AtomicReference<>();
+    isReadingLostRange = true;
+    context
+        .compactions()
+        .runOnWorker(
+            () -> page.set(reader.readPage(range, context.config().chunkBytes(), timeMillis)),
+            () -> {
+              isReadingLostRange = false;
+              replaceRange(config, range, requireNonNull(page.get()));
+            });
+  }
+
+  private void replaceRange(TopicConfig config, OffsetGaps.Gap range, Page page) {
+    appendEntry(
+        index ->
+            CompactionPass.createEntry(
+                index,
+                range.startOffset(),
+                page.nextOffset(),
+                /* indexedEndOffset= */ 0,
+                page.batches(),
+                getTimeMillis()),
+        error -> continueMaintenance(config, error));
   }
 
   private void continueMaintenance(TopicConfig config, ErrorCode appendError) {

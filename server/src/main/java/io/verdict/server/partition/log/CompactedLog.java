@@ -202,6 +202,18 @@ public final class CompactedLog {
     return firstWriteOffset > endOffset ? new OffsetGaps.Gap(endOffset, firstWriteOffset) : null;
   }
 
+  /**
+   * Returns the offset from which records may overwrite those of the chunks. It is below the end
+   * offset if chunks were filled from a former log, and no pass has indexed them since.
+   */
+  public long getUnindexedOffset() {
+    long offset = endOffset;
+    for (Chunk chunk : getChunks()) {
+      offset = Math.min(offset, Math.max(chunk.indexedEndOffset(), getRange(chunk).startOffset()));
+    }
+    return offset;
+  }
+
   /** Returns the offsets of the first chunk that is outdated at {@code offset}, or null. */
   public OffsetGaps.@Nullable Gap findOutdatedRange(long offset) {
     return getChunks().stream()

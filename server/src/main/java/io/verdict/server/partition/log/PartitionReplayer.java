@@ -10,6 +10,10 @@ public final class PartitionReplayer implements StateMachine.Replayer {
     state = new PartitionState(snapshot, 0, 0);
   }
 
+  public PartitionState getState() {
+    return state;
+  }
+
   @Override
   public void applyEntry(long term, byte[] payload) {
     if (ControlEntry.isControlEntry(payload)) {

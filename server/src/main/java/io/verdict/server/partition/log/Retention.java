@@ -3,6 +3,7 @@ package io.verdict.server.partition.log;
 import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.server.partition.BrokerContext;
 import io.verdict.server.partition.Partition;
+import io.verdict.server.raft.LogReader;
 import io.verdict.server.raft.LogReader.Segment;
 import io.verdict.server.raft.Replica;
 import java.util.Arrays;
@@ -53,10 +54,10 @@ public final class Retention {
     if (firstWriteOffset <= compactedLog.getEndOffset()) {
       return compactedLog.getStartOffset();
     }
-    // After a recovery, the cleaner keeps the undeleted chunks and replaces the missing range by an
-    // empty one. Until then reads of that range are retried, and no consumer may skip the chunks.
+    // After a recovery, the cleaner keeps the undeleted chunks and replaces the missing range.
+    // Until then reads of that range are retried, and no consumer may skip the chunks.
     long chunkOffset = Math.max(compactedLog.getStartOffset(), partition.getSourceStartOffset());
-    return chunkOffset < compactedLog.getEndOffset()
+    return (chunkOffset < compactedLog.getEndOffset() || partition.needsFormerLogs())
             && replica.isLeader()
             && partition.getState().gaps.hasGapEndingAbove(firstWriteOffset)
         ? chunkOffset
@@ -95,6 +96,7 @@ public final class Retention {
     List<Segment> segments = List.copyOf(replica.getLogReader().getSegments());
     segmentHeads.trimCache(segments.get(0).baseIndex());
     loadFirstWriteOffset();
+    deleteFormerLogsIfComplete(segments.get(0));
     boolean isRollDue = isRollDue(segments, nowMillis, config);
     // A full follower that lacks a marker frees its log only by a snapshot from a later segment.
     boolean needsSpace = replica.isDiskFull() || hasFollowerQuery;
@@ -143,9 +145,30 @@ public final class Retention {
         });
   }
 
+  private void deleteFormerLogsIfComplete(Segment firstSegment) {
+    LogReader reader = replica.getLogReader();
+    if (reader.getFormerLogs().isEmpty()) {
+      return;
+    }
+    long baseIndex = firstSegment.baseIndex();
+    readHead(
+        firstSegment,
+        head -> {
+          CompactedLog compactedLog = partition.getState().compactedLog;
+          if (baseIndex == reader.getSegments().get(0).baseIndex()
+              && compactedLog.findMissingRange(baseIndex, head.baseOffset()) == null) {
+            reader.getFormerLogs().deleteLogs();
+          }
+        });
+  }
+
   /** A full follower refuses every entry, also the deletion that would free its space. */
   private void followLeaderDeletion(long startOffset) {
     if (!partition.isDeleted()) {
+      if (replica.isDiskFull()) {
+        // The leader has their records, and the catch-up needs their space.
+        replica.getLogReader().getFormerLogs().deleteLogs();
+      }
       partition.recordLeaderStartOffset(startOffset);
       deleteSegments(List.copyOf(replica.getLogReader().getSegments()), 1, 0, startOffset);
     }

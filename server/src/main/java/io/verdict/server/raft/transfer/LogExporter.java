@@ -124,6 +124,9 @@ final class LogExporter {
   }
 
   void handleFetchSnapshot(Connection connection, int senderId, FetchSnapshot request) {
+    if (!log.getStateMachine().canExportSnapshot()) {
+      return;
+    }
     // An appointee would discard its own records for this snapshot. If the group has a majority,
     // another replica is complete, or this one is appointed next. Otherwise a recovery makes it the
     // only voter.

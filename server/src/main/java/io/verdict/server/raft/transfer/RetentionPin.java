@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
+import io.verdict.server.raft.FormerLogs;
 import io.verdict.server.raft.LogReader;
 import io.verdict.server.raft.Snapshot;
 import io.verdict.server.raft.context.HostContext;
@@ -117,5 +118,10 @@ public final class RetentionPin implements LogReader {
   @Override
   public void rollSegment() {
     storage.rollSegment();
+  }
+
+  @Override
+  public FormerLogs getFormerLogs() {
+    return storage.getFormerLogs();
   }
 }

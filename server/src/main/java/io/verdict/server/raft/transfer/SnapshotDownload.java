@@ -183,14 +183,22 @@ public final class SnapshotDownload {
       return;
     }
     if (nextCursor == null) {
-      replica.flushExternalState(() -> installSnapshot(chunk));
+      replica.flushExternalState(() -> prepareInstallation(chunk));
     } else {
       cursor = nextCursor;
       requestNextChunk();
     }
   }
 
-  private void installSnapshot(SnapshotChunk chunk) {
+  private void prepareInstallation(SnapshotChunk chunk) {
+    if (!cancelled) {
+      Snapshot snapshot =
+          new Snapshot(chunk.snapshotIndex(), chunk.snapshotTerm(), snapshotData.toByteArray());
+      log.getStateMachine().prepareImport(snapshot, () -> installSnapshot(chunk, snapshot));
+    }
+  }
+
+  private void installSnapshot(SnapshotChunk chunk, Snapshot snapshot) {
     if (cancelled || completeFromOwnLog(chunk)) {
       return;
     }
@@ -199,8 +207,7 @@ public final class SnapshotDownload {
         replica.getGroupId(),
         chunk.snapshotIndex(),
         sourceId);
-    log.installSnapshot(
-        new Snapshot(chunk.snapshotIndex(), chunk.snapshotTerm(), snapshotData.toByteArray()));
+    log.installSnapshot(snapshot);
     replica.onSnapshotDownloaded();
   }
 

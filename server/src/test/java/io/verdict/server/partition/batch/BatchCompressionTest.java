@@ -113,7 +113,7 @@ class BatchCompressionTest {
         .isTrue();
     CompactedBatch stored =
         new CompactedBatch(0, 2, 0, CompactedLog.NO_TOMBSTONE, -1, new byte[0], batch);
-    CompactionFilter filter = new CompactionFilter(0, 0, 2, Set.of());
+    CompactionFilter filter = new CompactionFilter(0, 0, 0, 2, Set.of());
     filter.indexBatch(stored);
     byte[] compacted = Objects.requireNonNull(filter.filterBatch(stored, 0, 0)).records();
     assertThat(RecordBatches.wrapBatch(compacted)).map(SimpleRecord::new).containsExactly(latest);

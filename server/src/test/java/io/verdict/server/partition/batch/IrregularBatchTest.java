@@ -159,7 +159,7 @@ class IrregularBatchTest {
   private static byte[] compactBatch(byte[] records) {
     CompactedBatch stored =
         new CompactedBatch(0, 2, 0, CompactedLog.NO_TOMBSTONE, -1, new byte[0], records);
-    CompactionFilter filter = new CompactionFilter(0, 0, 2, Set.of());
+    CompactionFilter filter = new CompactionFilter(0, 0, 0, 2, Set.of());
     filter.indexBatch(stored);
     return Objects.requireNonNull(filter.filterBatch(stored, 0, 0)).records();
   }

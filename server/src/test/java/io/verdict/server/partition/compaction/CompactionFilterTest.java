@@ -19,7 +19,7 @@ class CompactionFilterTest {
   /** One page of compressed batches can hold any number of keys. */
   @Test
   void indexesNoBatchOnceItIsFull() {
-    CompactionFilter filter = new CompactionFilter(0, 0, Long.MAX_VALUE, Set.of());
+    CompactionFilter filter = new CompactionFilter(0, 0, 0, Long.MAX_VALUE, Set.of());
     int offset = 0;
     for (; !filter.isFull(); offset += BATCH_SIZE) {
       filter.indexBatch(createBatch(offset, offset));
@@ -34,7 +34,7 @@ class CompactionFilterTest {
   void leavesABatchThatMayNotFitToTheNextPass() {
     int largeSize = 14 * BATCH_SIZE;
     CompactedBatch largeBatch = createBatch(BATCH_SIZE, 0, largeSize);
-    CompactionFilter filter = new CompactionFilter(0, 0, Long.MAX_VALUE, Set.of());
+    CompactionFilter filter = new CompactionFilter(0, 0, 0, Long.MAX_VALUE, Set.of());
     filter.indexBatch(createBatch(0, 0));
     filter.indexBatch(largeBatch);
     filter.indexBatch(createBatch(largeBatch.endOffset(), 0));
@@ -42,7 +42,8 @@ class CompactionFilterTest {
     assertThat(filter.getFirstSkippedOffset()).isEqualTo(BATCH_SIZE);
     assertThat(filter.filterBatch(createBatch(0, 0), 0, 0)).isNotNull();
 
-    CompactionFilter nextFilter = new CompactionFilter(0, BATCH_SIZE, Long.MAX_VALUE, Set.of());
+    CompactionFilter nextFilter =
+        new CompactionFilter(0, BATCH_SIZE, BATCH_SIZE, Long.MAX_VALUE, Set.of());
     nextFilter.indexBatch(createBatch(0, 0));
     nextFilter.indexBatch(largeBatch);
 

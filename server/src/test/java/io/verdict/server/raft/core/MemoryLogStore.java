@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.server.raft.FormerLogs;
 import io.verdict.server.raft.GroupLog;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.raft.Snapshot;
@@ -380,6 +381,11 @@ final class MemoryLogStore implements LogStore {
                       .filter(head -> !deleted && head.index() == baseIndex)
                       .findFirst()
                       .orElse(null)));
+    }
+
+    @Override
+    public FormerLogs getFormerLogs() {
+      throw new UnsupportedOperationException("Only partitions keep former logs");
     }
 
     @Override
