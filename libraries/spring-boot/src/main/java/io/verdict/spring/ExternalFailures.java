@@ -2,6 +2,7 @@ package io.verdict.spring;
 
 import io.verdict.client.RefusedException;
 import io.verdict.client.VerdictException;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
@@ -39,8 +40,34 @@ final class ExternalFailures {
   static boolean handleFailure(Exception failure, MessageListenerContainer container) {
     RollbackGuard.settleTransaction();
     LatestSend send = LatestSend.takeCurrent();
+    ListenerSendInterceptor.takeLatestFailure();
+    if (stopIfMisconfigured(container, failure, send.rejection().get())) {
+      return true;
+    }
+    if (!isOutage(failure, send, ListenerForms.isTransactional(container))) {
+      return false;
+    }
+    awaitBackoff(container);
+    return true;
+  }
+
+  /**
+   * Call this after {@link #handleFailure} and an error handler that has not recovered its record.
+   * Spring's handlers only log their recoverer's exception, so its send must reveal the cause.
+   */
+  static void checkRecoverySend(Exception failure, MessageListenerContainer container) {
+    stopIfMisconfigured(
+        container,
+        failure,
+        LatestSend.takeCurrent().rejection().get(),
+        ListenerSendInterceptor.takeLatestFailure());
+  }
+
+  private static boolean stopIfMisconfigured(
+      MessageListenerContainer container, Exception failure, @Nullable Throwable... sendFailures) {
     Throwable configurationError =
-        Stream.concat(streamCauses(failure), streamCauses(send.rejection().get()))
+        Stream.concat(Stream.of(failure), Arrays.stream(sendFailures))
+            .flatMap(ExternalFailures::streamCauses)
             .filter(ExternalFailures::isConfigurationError)
             .findFirst()
             .orElse(null);
@@ -51,13 +78,8 @@ final class ExternalFailures {
                   .formatted(container.getListenerId(), configurationError.getMessage())
               + " start the container again; it continues with the failed record",
           failure);
-      return true;
     }
-    if (!isOutage(failure, send, ListenerForms.isTransactional(container))) {
-      return false;
-    }
-    awaitBackoff(container);
-    return true;
+    return configurationError != null;
   }
 
   /** May be called on a consumer thread, which then polls no more. */

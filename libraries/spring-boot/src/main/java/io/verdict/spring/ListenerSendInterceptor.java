@@ -16,6 +16,15 @@ import org.springframework.kafka.support.KafkaUtils;
  * has completed when it returns.
  */
 final class ListenerSendInterceptor implements MethodInterceptor {
+  private static final ThreadLocal<@Nullable Throwable> LATEST_FAILURE = new ThreadLocal<>();
+
+  /** Returns and clears the cause of the thread's latest failed send. */
+  static @Nullable Throwable takeLatestFailure() {
+    Throwable failure = LATEST_FAILURE.get();
+    LATEST_FAILURE.remove();
+    return failure;
+  }
+
   @SuppressWarnings("unchecked") // The proxy has the target's type arguments.
   static <K, V> Producer<K, V> wrapProducer(Producer<K, V> target) {
     ProxyFactory factory = new ProxyFactory(Producer.class, new ListenerSendInterceptor());
@@ -40,6 +49,7 @@ final class ListenerSendInterceptor implements MethodInterceptor {
       send.get();
       return true;
     } catch (ExecutionException failure) {
+      LATEST_FAILURE.set(failure.getCause());
       return false;
     } catch (InterruptedException interrupt) {
       throw new InterruptException(interrupt);

@@ -79,8 +79,14 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
       ConsumerRecord<?, ?> record,
       Consumer<?, ?> consumer,
       MessageListenerContainer container) {
-    return !ExternalFailures.handleFailure(failure, container)
-        && delegate.handleOne(failure, record, consumer, container);
+    if (ExternalFailures.handleFailure(failure, container)) {
+      return false;
+    }
+    boolean isRecovered = delegate.handleOne(failure, record, consumer, container);
+    if (!isRecovered) {
+      ExternalFailures.checkRecoverySend(failure, container);
+    }
+    return isRecovered;
   }
 
   @Override
@@ -99,7 +105,12 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
       // After a normal return, the container would commit the record's offset.
       throw new KafkaException("The record is redelivered", KafkaException.Level.WARN, failure);
     }
-    delegate.handleRemaining(failure, records, consumer, container);
+    try {
+      delegate.handleRemaining(failure, records, consumer, container);
+    } catch (RuntimeException redelivery) {
+      ExternalFailures.checkRecoverySend(failure, container);
+      throw redelivery;
+    }
   }
 
   @Override

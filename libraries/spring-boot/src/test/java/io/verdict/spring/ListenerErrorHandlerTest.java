@@ -185,17 +185,15 @@ class ListenerErrorHandlerTest {
     assertStoppedAtSecondRecord();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "without transactions, Spring's handler swallows the failure of its recoverer",
-      withExceptions = MultipleFailuresError.class)
-  void stopsWithoutTransactionsIfTheDeadLetterTopicIsMissing() throws InterruptedException {
-    configureForm(Form.PLAIN_SEEKING_HANDLER);
+  @ParameterizedTest
+  @EnumSource(names = {"PLAIN_SEEKING_HANDLER", "PLAIN_RETAINING_HANDLER"})
+  void stopsWithoutTransactionsIfTheDeadLetterTopicIsMissing(Form form) throws InterruptedException {
+    configureForm(form);
     // Each redelivery sends its output, which replaces the recoverer's send as the latest one.
     onFailure = () -> LatestSend.setCurrent(new LatestSend(false, () -> null));
     onRecovery = ListenerErrorHandlerTest::failSendToMissingTopic;
     runListener(RecordListener.class, new IllegalStateException());
-    assertAll(() -> assertThat(fixture.getContainer().isRunning()).isFalse());
+    assertStoppedAtSecondRecord();
   }
 
   private static void failSendToMissingTopic() {
