@@ -51,9 +51,9 @@ import org.apache.kafka.common.utils.internals.LogContext;
 import org.assertj.core.util.introspection.FieldSupport;
 
 /**
- * Kafka's own Java consumer with its default settings, on the simulator's network and clock. How it
- * finds a new leader depends on its backoffs and on its requests in flight, which {@link
- * KafkaReader} does not model. Its backoffs lose their jitter, so that a run is reproducible.
+ * Kafka's own Java consumer, on the simulator's network and clock. How it finds a new leader
+ * depends on its backoffs and on its requests in flight, which {@link KafkaReader} does not model.
+ * Its backoffs lose their jitter, so that a run is reproducible.
  */
 final class StockConsumer {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
@@ -70,11 +70,21 @@ final class StockConsumer {
       String host,
       List<TopicPartition> partitions,
       Consumer<ConsumerRecord<byte[], byte[]>> listener) {
+    this(context, cluster, host, partitions, Map.of(), listener);
+  }
+
+  StockConsumer(
+      RunContext context,
+      SimulatedCluster cluster,
+      String host,
+      List<TopicPartition> partitions,
+      Map<String, Object> settings,
+      Consumer<ConsumerRecord<byte[], byte[]>> listener) {
     this.listener = listener;
     this.context = context;
     process = context.simulator.startProcess(host, 1);
     try {
-      consumer = createConsumer(cluster);
+      consumer = createConsumer(cluster, settings);
     } catch (ReflectiveOperationException exception) {
       throw new LinkageError("The Kafka consumer's internals have changed", exception);
     }
@@ -91,14 +101,13 @@ final class StockConsumer {
   }
 
   @SuppressWarnings("unchecked") // The constructor that takes a client and a clock is not public.
-  private ClassicKafkaConsumer<byte[], byte[]> createConsumer(SimulatedCluster cluster)
-      throws ReflectiveOperationException {
-    var config =
-        new ConsumerConfig(
-            Map.of(
-                "bootstrap.servers", "unused:1",
-                "key.deserializer", ByteArrayDeserializer.class,
-                "value.deserializer", ByteArrayDeserializer.class));
+  private ClassicKafkaConsumer<byte[], byte[]> createConsumer(
+      SimulatedCluster cluster, Map<String, Object> settings) throws ReflectiveOperationException {
+    Map<String, Object> properties = new HashMap<>(settings);
+    properties.put("bootstrap.servers", "unused:1");
+    properties.put("key.deserializer", ByteArrayDeserializer.class);
+    properties.put("value.deserializer", ByteArrayDeserializer.class);
+    var config = new ConsumerConfig(properties);
     LogContext logContext = new LogContext();
     Time time = new SimulatedTime();
     var subscriptions = new SubscriptionState(logContext, AutoOffsetResetStrategy.EARLIEST);

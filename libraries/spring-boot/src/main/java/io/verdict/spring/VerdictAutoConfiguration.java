@@ -5,6 +5,7 @@ import io.verdict.client.OutcomeProducer;
 import io.verdict.client.OutcomeResolver;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictProducer;
+import io.verdict.client.kafka.ConsumerDefaults;
 import io.verdict.client.kafka.KafkaProperties;
 import io.verdict.client.metrics.MeteredProducer;
 import java.util.Map;
@@ -23,6 +24,7 @@ import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.context.annotation.Lazy;
 import org.springframework.core.env.Environment;
+import org.springframework.kafka.core.DefaultKafkaConsumerFactory;
 import org.springframework.kafka.core.DefaultKafkaProducerFactory;
 import org.springframework.kafka.core.ProducerFactory;
 
@@ -36,6 +38,7 @@ import org.springframework.kafka.core.ProducerFactory;
 @ConditionalOnProperty(name = "verdict.enabled", matchIfMissing = true)
 public class VerdictAutoConfiguration {
   private static final String BOOT_FACTORY_NAME = "kafkaProducerFactory";
+  private static final String BOOT_CONSUMER_FACTORY_NAME = "kafkaConsumerFactory";
 
   /** Keeps Micrometer, which may be absent, out of this class's signatures. */
   interface ProducerDecorator extends UnaryOperator<OutcomeProducer<?, ?>> {}
@@ -46,6 +49,11 @@ public class VerdictAutoConfiguration {
     return new BeanPostProcessor() {
       @Override
       public Object postProcessAfterInitialization(Object bean, String beanName) {
+        if (beanName.equals(BOOT_CONSUMER_FACTORY_NAME)
+            && bean instanceof DefaultKafkaConsumerFactory<?, ?> consumers) {
+          consumers.updateConfigs(
+              ConsumerDefaults.resolveSettings(consumers.getConfigurationProperties()));
+        }
         return beanName.equals(BOOT_FACTORY_NAME)
                 && bean.getClass() == DefaultKafkaProducerFactory.class
             ? VerdictProducerFactory.replaceFactory((ProducerFactory<?, ?>) bean)

@@ -187,7 +187,8 @@ class ListenerErrorHandlerTest {
 
   @ParameterizedTest
   @EnumSource(names = {"PLAIN_SEEKING_HANDLER", "PLAIN_RETAINING_HANDLER"})
-  void stopsWithoutTransactionsIfTheDeadLetterTopicIsMissing(Form form) throws InterruptedException {
+  void stopsWithoutTransactionsIfTheDeadLetterTopicIsMissing(Form form)
+      throws InterruptedException {
     configureForm(form);
     // Each redelivery sends its output, which replaces the recoverer's send as the latest one.
     onFailure = () -> LatestSend.setCurrent(new LatestSend(false, () -> null));
