@@ -223,7 +223,9 @@ final class SimulatedNode {
 
   /** A real store is set aside with the logs. A new directory id alone keeps both. */
   private long countDiscardedLogs() {
-    return disk.listFiles().stream().filter(path -> path.matches("suspect-[^/]+/identity")).count();
+    return disk.listFiles().stream()
+        .filter(path -> path.matches("suspect-([^/]+/identity|group-0-[^/]+/checkpoint/current)"))
+        .count();
   }
 
   Backup createBackup() {

@@ -472,6 +472,34 @@ class CompactedRecoveryTest {
   }
 
   @Test
+  void servesNoOverwrittenValueFromAChunkThatAFullFollowerHasKept() throws IOException {
+    List<SimulatedNode> hosts = createEmptyTopic(3);
+    configureTopic("min.compaction.lag.ms", "40000");
+    configureTopic("segment.ms", "1000");
+    commitRecord("overwritten", "old");
+    scenario.runFor(Duration.ofSeconds(25));
+    commitRecord("overwrite", "overwritten", "new");
+    // Only the old value exceeds min.compaction.lag.ms.
+    scenario.runFor(Duration.ofSeconds(30));
+    configureTopic("min.compaction.lag.ms", "3600000");
+    commitRecord("latest", "value");
+    fillDisk(hosts.get(2));
+    deleteRecords(2);
+    scenario.runFor(Duration.ofSeconds(20));
+    Partition follower = requireNonNull(hosts.get(2).findPartition(groupId));
+    assertThat(follower.getFirstWriteOffset()).isEqualTo(2);
+    assertThat(follower.getState().compactedLog.containsOffset(0)).isTrue();
+    hosts.get(2).losePower();
+    hosts.get(2).disk.clearFaults();
+
+    runRecoveryWithout(hosts.subList(0, 2));
+
+    assertThat(clients.readBatches(groupId, 0).batches()).isEmpty();
+    scenario.runFor(Duration.ofSeconds(30));
+    assertThat(readKeys()).containsExactly("latest");
+  }
+
+  @Test
   void listsAFullFollowerAsComplete() throws IOException {
     assertThat(recoverFromFullFollower(3, /* restarts= */ false).incomplete()).isFalse();
   }

@@ -1,6 +1,7 @@
 package io.verdict.server.identity;
 
 import io.verdict.protocol.codec.Codec;
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.LossMessage.Generation;
 import io.verdict.runtime.Disk;
 import io.verdict.server.wal.LogEdit;
@@ -28,8 +29,24 @@ public record StagedRecovery(
   void activateRecovery(Disk disk, boolean hasInspectedLogs) throws IOException {
     GenerationFile.writeGeneration(disk, generation);
     if (hasInspectedLogs) {
+      if (edits.stream().anyMatch(StagedRecovery::archivesShard)) {
+        archiveKeyStores(disk);
+      }
       OfflineLogEditor.applyEdits(disk, edits);
     }
     FILE.deleteRecord(disk);
+  }
+
+  /** A plan archives either all shards of a node or none. */
+  private static boolean archivesShard(LogEdit edit) {
+    return edit instanceof LogEdit.Archive && !GroupIds.isPartition(edit.groupId());
+  }
+
+  private void archiveKeyStores(Disk disk) throws IOException {
+    if (disk.exists(DataDirectory.STATE_DIRECTORY)) {
+      disk.rename(
+          DataDirectory.STATE_DIRECTORY, "suspect-state-" + Long.toHexString(generation.id()));
+    }
+    disk.syncDirectory("");
   }
 }

@@ -181,10 +181,11 @@ public final class CompactedLog {
 
   /**
    * Returns whether the offsets that the entries up to {@code index} serve precede those of all
-   * later entries. Their original writes end at {@code writeEndOffset}.
+   * later entries. Their original writes end at {@code writeEndOffset}. Chunks that end at or below
+   * {@code minOffset} do not count.
    */
-  public boolean isOffsetPrefix(long index, long writeEndOffset) {
-    return getChunks().stream()
+  public boolean isOffsetPrefix(long index, long writeEndOffset, long minOffset) {
+    return chunksByEndOffset.tailMap(minOffset, /* inclusive= */ false).values().stream()
         .dropWhile(chunk -> chunk.index() <= index)
         .allMatch(chunk -> chunk.index() > index && writeEndOffset <= endOffset);
   }

@@ -287,8 +287,10 @@ public final class Retention {
                 || compactedLog.hasChunkThrough(firstRetained.baseIndex(), startOffset)) {
               return;
             }
-            // After a recovery, a chunk below deleted records would serve overwritten values.
-            if (compactedLog.isOffsetPrefix(firstRetained.baseIndex(), head.baseOffset())) {
+            // After a recovery, a chunk below deleted records would serve overwritten values,
+            // unless the start offset that is stored with this deletion drops that chunk too.
+            if (compactedLog.isOffsetPrefix(
+                firstRetained.baseIndex(), head.baseOffset(), startOffset)) {
               advanceFirstWriteOffset(head.baseOffset());
               replica.getLogReader().deleteSegmentsThrough(firstRetained.baseIndex());
             }

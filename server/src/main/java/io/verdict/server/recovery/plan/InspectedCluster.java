@@ -90,7 +90,11 @@ public final class InspectedCluster {
   public List<TransactionId> listUnsettledIds() {
     Set<TransactionId> ids = new LinkedHashSet<>(createSettler().listUnsettledIds());
     for (NodeSummary node : importedNodes.values()) {
-      node.replicas().forEach(replica -> ids.addAll(requireNonNull(replica.partition()).openIds()));
+      for (ReplicaSummary replica : node.replicas()) {
+        if (replica.partition() != null) {
+          ids.addAll(replica.partition().openIds());
+        }
+      }
     }
     return List.copyOf(ids);
   }
@@ -219,11 +223,6 @@ public final class InspectedCluster {
         || !getGeneration().ancestorIds().contains(node.generation().id())) {
       throw new UnrecoverableException(
           "Node %d cannot be imported, because its data directory does not precede a recovery of this cluster"
-              .formatted(node.getNodeId()));
-    }
-    if (!node.replicas().stream().allMatch(replica -> GroupIds.isPartition(replica.groupId()))) {
-      throw new UnrecoverableException(
-          "Node %d cannot be imported, because it is a controller. Read its records with `verdict log dump`"
               .formatted(node.getNodeId()));
     }
     checkNotOldCopy(node);

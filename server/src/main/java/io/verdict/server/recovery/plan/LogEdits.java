@@ -47,11 +47,7 @@ final class LogEdits {
             new LogEdit.Continue(
                 groupId, keptIndex, appendMembership(entries, survivor.member(), term));
       } else if (archivedNodeIds.contains(replica.getNodeId())) {
-        edit =
-            new LogEdit.Archive(
-                groupId,
-                drawGeneration(),
-                "suspect-group-" + groupId + "-epoch-" + replica.currentTerm());
+        edit = createArchive(replica);
       } else {
         edit = new LogEdit.Demote(groupId, drawGeneration());
       }
@@ -80,6 +76,17 @@ final class LogEdits {
 
   void demoteReplica(ReplicaSummary replica) {
     editsByNodeId.put(replica.getNodeId(), new LogEdit.Demote(replica.groupId(), drawGeneration()));
+  }
+
+  void archiveReplica(ReplicaSummary replica) {
+    editsByNodeId.put(replica.getNodeId(), createArchive(replica));
+  }
+
+  private LogEdit createArchive(ReplicaSummary replica) {
+    return new LogEdit.Archive(
+        replica.groupId(),
+        drawGeneration(),
+        "suspect-group-" + replica.groupId() + "-epoch-" + replica.currentTerm());
   }
 
   static LogEntry createCommand(long term, byte[] payload) {

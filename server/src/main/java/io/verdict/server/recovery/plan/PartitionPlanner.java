@@ -229,16 +229,21 @@ final class PartitionPlanner {
 
   /**
    * Each replica of an imported broker becomes a partition of a new topic. Its group has continued
-   * without it, and may have used its indexes and terms again, so the logs cannot be compared.
+   * without it, and may have used its indexes and terms again, so the logs cannot be compared. For
+   * that reason a controller's own logs are set aside.
    */
   void importReplicas(UUID topicId) {
     List<ReplicaSummary> replicas = new ArrayList<>();
     int firstGroupId = metadata.getUnreservedGroupId();
     for (NodeSummary node : cluster.listImportedNodes()) {
-      if (!isRegistered(node.getNodeId())) {
-        registerBroker(node);
-      }
       for (ReplicaSummary replica : node.replicas()) {
+        if (!GroupIds.isPartition(replica.groupId())) {
+          edits.archiveReplica(replica);
+          continue;
+        }
+        if (!isRegistered(node.getNodeId())) {
+          registerBroker(node);
+        }
         firstGroupId = Math.max(firstGroupId, replica.groupId() + 1);
         if (replica.lastIndex() > 0) {
           replicas.add(replica);

@@ -3,7 +3,6 @@ package io.verdict.server.partition.compaction;
 import static io.verdict.server.partition.BrokerFixture.toBytes;
 import static io.verdict.server.partition.compaction.CompactionFixture.createRecords;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.BrokerMessage.Write;
@@ -12,6 +11,7 @@ import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.runtime.Disk;
 import io.verdict.server.kafka.common.Leadership;
 import io.verdict.server.partition.BrokerFixture;
+import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.ScriptedProducer;
 import io.verdict.server.partition.compaction.CompactionFixture.Result;
 import io.verdict.server.partition.log.CompactedLog;
@@ -36,8 +36,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Compaction and the deletion of records, with transactions and failures. */
 class CompactionTest {
@@ -369,9 +367,13 @@ class CompactionTest {
 
   /** A recovery from that follower would serve the chunk's overwritten value as the latest. */
   @Test
-  void fullFollowerDeletesNoWriteAboveAChunkThatItKeeps() {
+  void fullFollowerStoresThatAChunkBelowItsDeletedWritesIsDeleted() {
     deleteOverwriteBeforeItsKeysChunk("new");
-    assertThat(cluster.nodes.get(2).findPartition().getFirstWriteOffset()).isEqualTo(1);
+    cluster.runForMillis(40_000);
+    Partition follower = cluster.nodes.get(2).findPartition();
+    assertThat(follower.getFirstWriteOffset()).isEqualTo(2);
+    assertThat(follower.getLocalStartOffset()).isEqualTo(2);
+    assertThat(follower.getSourceStartOffset()).isEqualTo(2);
     topic.deleteRecords(3);
     topic.runCompaction();
     assertThat(cluster.nodes.get(2).findPartition().getFirstWriteOffset()).isEqualTo(3);
@@ -395,13 +397,9 @@ class CompactionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "full-follower-keeps-records-before-expired-chunk: a later chunk retains them",
-      withExceptions = MultipleFailuresError.class)
   void fullFollowerFreesDeletedWritesWithinTheCompactionLag() {
     deleteOverwriteBeforeItsKeysChunk("x".repeat(200_000));
-    var actual = topic.getLogBytes(2);
-    assertAll(() -> assertThat(actual).isLessThan(200_000));
+    assertThat(topic.getLogBytes(2)).isLessThan(200_000);
   }
 
   private void deleteOverwriteBeforeItsKeysChunk(String value) {
