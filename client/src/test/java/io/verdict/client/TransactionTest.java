@@ -3,7 +3,6 @@ package io.verdict.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.BrokerMessage;
@@ -32,8 +31,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 @SuppressWarnings("FutureReturnValueIgnored")
 class TransactionTest extends SimulatedClientFixture {
@@ -164,9 +161,6 @@ class TransactionTest extends SimulatedClientFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "short-stall-aborts-fresh-transactions: a queue counts on from its first sequence",
-      withExceptions = MultipleFailuresError.class)
   void undelayedTransactionBehindAnExpiredWriteCommits() {
     cluster.holdFilter = message -> message instanceof BrokerMessage.Write;
     CompletableFuture<Outcome> delayedCommit =
@@ -186,10 +180,9 @@ class TransactionTest extends SimulatedClientFixture {
                 : ErrorCode.NONE;
     cluster.deliverHeldRequests();
 
-    assertThat(awaitResult(delayedCommit)).isInstanceOf(Aborted.class);
-    Outcome freshOutcome = awaitResult(freshCommit);
-    assertThat(freshOutcome).isInstanceOfAny(Committed.class, Aborted.class);
-    assertAll(() -> assertThat(freshOutcome).isInstanceOf(Committed.class));
+    assertThat(awaitResult(delayedCommit)).isInstanceOf(Committed.class);
+    assertThat(awaitResult(freshCommit)).isInstanceOf(Committed.class);
+    assertThat(cluster.getCommittedValues(0)).containsExactly("delayed", "fresh");
   }
 
   @Test

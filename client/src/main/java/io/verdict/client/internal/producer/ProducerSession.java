@@ -127,6 +127,8 @@ public final class ProducerSession implements GatewayClient.Listener {
     } else if (message instanceof CoordinatorMessage.StableCommit commit) {
       driver.receiveStatus(commit.toStatus(), commit.horizonMillis());
       advanceClose();
+    } else if (message instanceof CoordinatorMessage.NumberedStatus status) {
+      driver.receiveNumberedStatus(status);
     } else if (message instanceof BrokerMessage.WriteLocation location) {
       driver.positions.receiveLocation(location);
       advanceClose();

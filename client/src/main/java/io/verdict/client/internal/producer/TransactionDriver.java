@@ -87,7 +87,7 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
     this.credits = credits;
     admission = new AdmissionQueue(loop, credits, this::addFlush);
     partitioner = new RecordPartitioner(view, credits, encoder, loop.getRandom());
-    writeSender = new WriteSender(loop, view, this);
+    writeSender = new WriteSender(loop, view, epochManager, this);
     offsetSender = new OffsetSender(loop, view, this);
     decisions = new DecisionSender(loop, view, writeSender);
     closedKeys = new ClosedKeyReporter(loop, view);
@@ -106,6 +106,10 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
 
   void receiveWriteResponse(BrokerMessage.WriteResponse response) {
     writeSender.receiveResponse(response);
+  }
+
+  void receiveNumberedStatus(CoordinatorMessage.NumberedStatus response) {
+    writeSender.expiredWrites.receiveStatus(response);
   }
 
   void receiveOffsetsResponse(BrokerMessage.WriteOffsetsResponse response) {
@@ -252,11 +256,7 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
         abortTransaction(transaction, AbortReason.FENCED, detail);
         epochManager.reopenEpoch(transaction.id);
       }
-      case SEQUENCE_EXPIRED -> {
-        abortTransaction(transaction, AbortReason.WRITE_FAILED, detail);
-        epochManager.requestRefresh();
-      }
-      case WRITE_REJECTED -> abortTransaction(transaction, AbortReason.WRITE_FAILED, detail);
+      case SEQUENCE_EXPIRED, WRITE_REJECTED -> abortTransaction(transaction, AbortReason.WRITE_FAILED, detail);
       case NO_QUORUM -> failWrite(transaction, Unknown.Reason.NO_QUORUM, detail);
       case DISK_FULL -> failWrite(transaction, Unknown.Reason.DISK_FULL, detail);
       case NOT_AUTHORIZED -> {

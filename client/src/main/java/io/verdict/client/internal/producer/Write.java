@@ -18,6 +18,9 @@ final class Write {
   long sequence;
   int sendCount;
 
+  /** Whether it was sent under an expired sequence. A lasting refusal then causes no busy loop. */
+  boolean wasRenumbered;
+
   long baseOffset = RecordPosition.UNKNOWN_OFFSET;
 
   /** When the write was added, or its partition's route last changed. */

@@ -1,5 +1,7 @@
 package io.verdict.client.internal.producer;
 
+import java.util.Set;
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -26,9 +28,11 @@ import org.jspecify.annotations.Nullable;
 final class WriteSender {
   private final EventLoop loop;
   private final GatewayClient view;
+  private final ProducerEpochManager epochManager;
   private final Listener listener;
   private final RetryScheduler retries;
   final LeaderConnections leaders;
+  final ExpiredWriteChecker expiredWrites;
 
   private final Int2ObjectHashMap<Queue> queueByGroup = new Int2ObjectHashMap<>();
 
@@ -46,9 +50,12 @@ final class WriteSender {
     void onWriteFailed(Write write, ErrorCode error);
   }
 
-  WriteSender(EventLoop loop, GatewayClient view, Listener listener) {
+  WriteSender(
+      EventLoop loop, GatewayClient view, ProducerEpochManager epochManager, Listener listener) {
     this.loop = loop;
     this.view = view;
+    this.epochManager = epochManager;
+    expiredWrites = new ExpiredWriteChecker(loop, view);
     this.listener = listener;
     retries = view.retries;
     leaders = new LeaderConnections(loop, view, view.maxLeaderConnections, this::resendLostWrites);
@@ -58,6 +65,10 @@ final class WriteSender {
   void addWrite(Write write, long nowNanos, long logTimeMillis) {
     // The queue's timeout includes the transfer of these bytes.
     view.addUnacknowledgedBytes(requireNonNull(write.batch).length);
+    enqueueWrite(write, nowNanos, logTimeMillis);
+  }
+
+  private void enqueueWrite(Write write, long nowNanos, long logTimeMillis) {
     Queue queue = queueByGroup.get(write.groupId);
     if (queue == null) {
       write.sequence = Math.max(unusedSequence, WriteSequences.fromLogTime(logTimeMillis));
@@ -106,8 +117,7 @@ final class WriteSender {
       queue.writes.removeFirst();
     }
     if (queue.writes.isEmpty()) {
-      queueByGroup.remove(write.groupId);
-      retries.removeRequest(queue);
+      removeQueue(queue);
     } else if (wasOldest) {
       retries.recordProgress(queue);
     }
@@ -128,15 +138,48 @@ final class WriteSender {
       queue.recordRefusal(write, error);
       retries.receiveRefusal(queue, error);
     } else if (error == ErrorCode.SEQUENCE_EXPIRED) {
-      // Only a new queue can skip to a current sequence.
       unusedSequence = Math.max(unusedSequence, response.baseOffset());
-      failWrites(queue, error);
+      expireQueue(queue);
     } else {
       listener.onWriteFailed(write, error);
     }
   }
 
+  /** A queue counts on from its first sequence, so even its newest writes have expired. */
+  private void expireQueue(Queue queue) {
+    if (!queue.isExpired) {
+      queue.isExpired = true;
+      epochManager.requestRefresh();
+      expiredWrites.checkWrites(
+          queue.listPendingWrites(), uncertainWrites -> renumberWrites(queue, uncertainWrites));
+    }
+  }
+
+  /** Moves the writes that cannot be duplicates to a new queue, and fails the others. */
+  private void renumberWrites(Queue expired, Set<Write> uncertainWrites) {
+    failWrites(
+        expired,
+        ErrorCode.SEQUENCE_EXPIRED,
+        write -> write.wasRenumbered || uncertainWrites.contains(write));
+    if (expired.writes.isEmpty()) {
+      return;
+    }
+    removeQueue(expired);
+    long nowNanos = loop.getMonotonicNanos();
+    long logTimeMillis = epochManager.estimateSequenceTimeMillis(nowNanos);
+    for (Write write : expired.listPendingWrites()) {
+      write.wasRenumbered = write.sendCount > 0;
+      enqueueWrite(write, nowNanos, logTimeMillis);
+    }
+  }
+
+  private void removeQueue(Queue queue) {
+    queueByGroup.remove(queue.groupId);
+    retries.removeRequest(queue);
+  }
+
   void close() {
+    expiredWrites.close();
     leaders.close();
   }
 
@@ -152,13 +195,13 @@ final class WriteSender {
     boolean deleted = view.getMetadata().isPartitionDeleted(groupId);
     Queue queue = queueByGroup.get(groupId);
     if (queue != null && (deleted || !view.hasQuorum(groupId))) {
-      failWrites(queue, deleted ? ErrorCode.UNKNOWN_TOPIC : ErrorCode.NO_QUORUM);
+      failWrites(queue, deleted ? ErrorCode.UNKNOWN_TOPIC : ErrorCode.NO_QUORUM, write -> true);
     }
   }
 
-  private void failWrites(Queue queue, ErrorCode error) {
+  private void failWrites(Queue queue, ErrorCode error, Predicate<Write> filter) {
     for (Write write : List.copyOf(queue.writes)) {
-      if (write.batch != null) {
+      if (write.batch != null && filter.test(write)) {
         listener.onWriteFailed(write, error);
       }
     }
@@ -186,6 +229,9 @@ final class WriteSender {
 
     /** The writes from this sequence on wait for the end of a backoff. */
     long firstUnsentSequence;
+
+    /** Whether it sends nothing, because its writes wait for new sequences. */
+    boolean isExpired;
 
     private long lastRefusedSequence = Long.MIN_VALUE;
 
@@ -245,6 +291,10 @@ final class WriteSender {
       firstUnsentSequence = isUnexplainedGap ? 0 : Math.min(firstUnsentSequence, refused.sequence);
     }
 
+    List<Write> listPendingWrites() {
+      return writes.stream().filter(write -> write.batch != null).toList();
+    }
+
     @Nullable Write findPendingWrite(long sequence) {
       for (Write write : writes) {
         if (write.sequence >= sequence) {
@@ -271,6 +321,9 @@ final class WriteSender {
 
     /** Sends a pending write on {@code connection}, or through the gateway if that is null. */
     boolean sendWrite(Write write, @Nullable Connection connection, long nowNanos) {
+      if (isExpired) {
+        return true;
+      }
       if (!view.canSend() || (connection != null && !connection.isWritable())) {
         return false;
       }
