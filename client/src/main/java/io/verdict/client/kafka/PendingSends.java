@@ -71,12 +71,13 @@ final class PendingSends {
    */
   private CompletableFuture<Void> sendBuffered = CompletableFuture.completedFuture(null);
 
+  private volatile CompletableFuture<Void> commitCallEnded = CompletableFuture.completedFuture(null);
+
   private final Deque<Send> sends = new ArrayDeque<>();
   private final Set<String> topics = new LinkedHashSet<>();
   private int recordCount;
   private long payloadBytes;
   private boolean isSealed;
-  private boolean isCommitDelayed;
   private @Nullable Future<?> flushTimer;
   private @Nullable Send lastSend;
 
@@ -222,7 +223,6 @@ final class PendingSends {
         return;
       }
       written = producer.flushTransactionAsync(transaction);
-      isCommitDelayed = true;
     }
     awaitCompletion(
         written,
@@ -239,11 +239,22 @@ final class PendingSends {
     }
   }
 
-  /** Starts the commit that waits in {@link #prepareCommit}, so that a close does not abort it. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The waiting caller gets the same outcome.
-  synchronized void startDelayedCommit() {
-    if (isCommitDelayed) {
-      producer.commitTransactionAsync(transaction);
+  /** Runs a commit call, for which {@link #awaitCommitCall} waits meanwhile. */
+  void runCommitCall(Runnable call) {
+    checkNotInCallback();
+    CompletableFuture<Void> ended = new CompletableFuture<>();
+    commitCallEnded = ended;
+    try {
+      call.run();
+    } finally {
+      ended.complete(null);
+    }
+  }
+
+  /** Returns at once in a callback, because the commit call may wait for that callback. */
+  void awaitCommitCall(long timeoutMillis) {
+    if (!Thread.holdsLock(callbackLock)) {
+      awaitCompletion(commitCallEnded, timeoutMillis);
     }
   }
 

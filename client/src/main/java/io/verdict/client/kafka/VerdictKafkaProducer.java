@@ -220,9 +220,12 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
    */
   @Override
   public void commitTransaction() {
-    long startNanos = System.nanoTime();
     CurrentTransaction ending = getCurrentTransaction();
-    ending.sends().checkNotInCallback();
+    ending.sends().runCommitCall(() -> commitTransaction(ending));
+  }
+
+  private void commitTransaction(CurrentTransaction ending) {
+    long startNanos = System.nanoTime();
     ending
         .sends()
         .prepareCommit(maxBlockMillis / 2, maxBlockMillis / 2 - DEFAULT_COMMIT_TIMEOUT_MILLIS);
@@ -318,15 +321,17 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
     OutcomeProducer<byte[], byte[]> opened = producer;
     CurrentTransaction open = current;
     if (opened != null) {
+      long startNanos = System.nanoTime();
+      if (open != null) {
+        // The native producer knows nothing of a commit call that still waits for sends or writes.
+        open.sends().awaitCommitCall(TimeUnit.MILLISECONDS.convert(timeout));
+      }
       if (open != null
           && open.sends().sealSends(/* timeoutMillis= */ 0)
           && opened.abortTransaction(open.transaction()) instanceof Aborted aborted) {
         open.sends().failSends(open.sends().createException(aborted));
       }
-      if (open != null) {
-        open.sends().startDelayedCommit();
-      }
-      opened.close(timeout);
+      opened.close(timeout.minusNanos(System.nanoTime() - startNanos));
     }
     scheduler.shutdown();
     metrics.close();

@@ -1,9 +1,9 @@
 package io.verdict.client.kafka;
 
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.MockVerdictProducer;
 import io.verdict.client.OutcomeProducer;
@@ -33,8 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 @SuppressWarnings("FutureReturnValueIgnored")
 class VerdictKafkaProducerTest {
@@ -223,7 +221,7 @@ class VerdictKafkaProducerTest {
       waitUntilBlocked(commit, written, 1);
       assertThat(cluster.getCommittedRecords().size()).isZero();
       if (closesMeanwhile) {
-        producer.close();
+        startCallUntilTimedWait(producer::close);
       }
 
       written.complete(null);
@@ -256,9 +254,6 @@ class VerdictKafkaProducerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "kafka-adapter-close-shortens-slow-commit: close starts the commit at once",
-      withExceptions = MultipleFailuresError.class)
   void closeWaitsForTheWritesOfALargeCommit() throws Exception {
     CompletableFuture<Void> written = new CompletableFuture<>();
     nativeProducer = replaceFlush(written);
@@ -266,16 +261,44 @@ class VerdictKafkaProducerTest {
     var producer = beginTransaction(60_000);
     producer.send(new ProducerRecord<>("orders", "x".repeat(600_000)));
     producer.send(new ProducerRecord<>("orders", "x".repeat(600_000)));
-    try {
-      waitUntilBlocked(
-          CompletableFuture.runAsync(producer::commitTransaction, newThread), written, 1);
-      waitUntilBlocked(CompletableFuture.runAsync(producer::close, newThread), written, 2);
+    var commit = CompletableFuture.runAsync(producer::commitTransaction, newThread);
+    waitUntilBlocked(commit, written, 1);
+    Thread closer = startCallUntilTimedWait(producer::close);
+    assertThat(cluster.getCommittedRecords().size()).isZero();
 
-      var actual = cluster.getCommittedRecords().size();
-      assertAll(() -> assertThat(actual).isZero());
-    } finally {
-      written.complete(null);
-    }
+    written.complete(null);
+
+    commit.get();
+    closer.join();
+    assertThat(cluster.getCommittedRecords().size()).isEqualTo(2);
+  }
+
+  @Test
+  void closeAbortsAWaitingCommitAfterItsTimeout() throws Exception {
+    CompletableFuture<Void> written = new CompletableFuture<>();
+    nativeProducer = replaceFlush(written);
+    var producer = beginTransaction(60_000);
+    producer.send(new ProducerRecord<>("orders", "x".repeat(600_000)));
+    producer.send(new ProducerRecord<>("orders", "x".repeat(600_000)));
+    var commit = CompletableFuture.runAsync(producer::commitTransaction);
+    waitUntilBlocked(commit, written, 1);
+
+    producer.close(Duration.ofMillis(10));
+    written.complete(null);
+
+    assertThatThrownBy(commit::get).hasCauseInstanceOf(KafkaException.class);
+    assertThat(cluster.getCommittedRecords().size()).isZero();
+  }
+
+  @Test
+  @Timeout(60)
+  void closeInACallbackDoesNotWaitForItsCommitCall() {
+    var producer = beginTransaction(60_000);
+    producer.send(RECORD, (metadata, failure) -> producer.close(Duration.ofDays(1)));
+
+    producer.commitTransaction();
+
+    assertThat(cluster.getCommittedRecords()).hasSize(1);
   }
 
   @SuppressWarnings("unchecked")
@@ -328,9 +351,6 @@ class VerdictKafkaProducerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "kafka-adapter-close-aborts-waiting-commit: close aborts for an incomplete send",
-      withExceptions = MultipleFailuresError.class)
   void closeWaitsForACommitThatWaitsForASend() throws Exception {
     CompletableFuture<Void> memoryReleased = new CompletableFuture<>();
     blockSendsUntil(memoryReleased, /* onAbort= */ () -> memoryReleased.complete(null));
@@ -345,8 +365,7 @@ class VerdictKafkaProducerTest {
 
     committer.join();
     closer.join();
-    var actual = cluster.getCommittedRecords();
-    assertAll(() -> assertThat(actual).hasSize(1));
+    assertThat(cluster.getCommittedRecords()).hasSize(1);
   }
 
   /** Returns the thread of {@code call} once it has terminated or waits with a timeout. */
