@@ -2,7 +2,6 @@ package io.verdict.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.Aborted;
 import io.verdict.client.ClusterLoss;
@@ -30,8 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** When and in which version a loss is declared, and what it refuses until it is acknowledged. */
 class LossDeclarationTest {
@@ -129,14 +126,15 @@ class LossDeclarationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "idle-producer-reports-new-key-as-lost: a transactional id keeps its lost epoch",
-      withExceptions = MultipleFailuresError.class)
   void transactionalIdThatWasIdleThroughARestoreGetsAFinalOutcome() throws IOException {
     var producer = openProducerBeforeRestore("checkout");
 
     var actual = clients.waitFor(producer.commitTransactionAsync(producer.beginTransaction()));
-    assertAll(() -> assertThat(actual).isInstanceOfAny(Committed.class, Aborted.class));
+    assertThat(actual).isInstanceOfAny(Committed.class, Aborted.class);
+
+    scenario.runFor(Duration.ofSeconds(1));
+    assertThat(clients.waitFor(producer.commitTransactionAsync(producer.beginTransaction())))
+        .isInstanceOf(Committed.class);
   }
 
   /** The producer learns of the loss only from its first attempt. */

@@ -309,6 +309,11 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
             transaction, "A topic with flushed records of the transaction was deleted");
       } else if (!epochManager.isCurrentEpoch(transaction.id)) {
         abortTransaction(transaction, AbortReason.FENCED, "The producer's epoch was closed");
+      } else if (epochManager.wasEpochLostBy(transaction.id, nowNanos)
+          && !(transaction.getCommitCall() instanceof KeyedCommitCall)) {
+        // The shard would withhold the outcome. A keyed call is retried on that answer.
+        abortTransaction(transaction, AbortReason.FENCED, "A loss closed the producer's epoch");
+        epochManager.reopenEpoch(transaction.id);
       } else {
         checkDeadlines(transaction, nowNanos);
         if (transaction.getOutcome() == null) {
