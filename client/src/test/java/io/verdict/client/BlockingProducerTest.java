@@ -1,5 +1,8 @@
 package io.verdict.client;
 
+import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
+import org.apache.kafka.common.utils.Utils;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -84,6 +87,35 @@ class BlockingProducerTest {
     }
 
     assertThat(((Committed) producer.commitTransaction(transaction)).positions()).hasSize(2_000);
+  }
+
+  @Test
+  void pingsDuringABurstOfSlowCallbacks() throws Exception {
+    int transactionCount = 40;
+    cluster.holdFilter = message -> message instanceof BrokerMessage.Write;
+    List<CompletableFuture<Integer>> pingCounts = new ArrayList<>();
+    for (int count = 0; count < transactionCount; count++) {
+      Transaction transaction = producer.beginTransaction();
+      producer.sendRecord(transaction, RECORD);
+      pingCounts.add(
+          producer
+              .flushTransactionAsync(transaction)
+              .thenApply(
+                  unused -> {
+                    Utils.sleep(50);
+                    return cluster.getRequests(BrokerMessage.ProducerPing.class).size();
+                  }));
+    }
+    while (cluster.getRequests(BrokerMessage.Write.class).size() < transactionCount) {
+      Thread.sleep(1);
+    }
+
+    network.getLoops().get(0).execute(cluster::deliverHeldRequests);
+
+    CompletableFuture.allOf(pingCounts.toArray(CompletableFuture[]::new)).get();
+    IntSummaryStatistics counts =
+        pingCounts.stream().mapToInt(CompletableFuture::join).summaryStatistics();
+    assertThat(counts.getMax()).isGreaterThan(counts.getMin());
   }
 
   @ParameterizedTest

@@ -94,6 +94,7 @@ public final class GatewayClient implements GatewayPool.Owner {
 
   private final MetadataFollower follower;
   private final GatewayPool pool;
+  private final ResponseScheduler responses;
   private final EventLoop.ResettableTimer timer;
   private Listener listener;
   private @Nullable ClusterDescription description;
@@ -105,6 +106,7 @@ public final class GatewayClient implements GatewayPool.Owner {
 
   private boolean[] diskFullFlags = {};
   private boolean hasScarceSlots;
+  private boolean isClosed;
   private long unacknowledgedBytes;
   private long lastProbeNanos;
   private long nextComparisonNanos;
@@ -125,6 +127,7 @@ public final class GatewayClient implements GatewayPool.Owner {
     this.loop = loop;
     this.listener = listener;
     follower = new MetadataFollower(loop.getSharedInstance(SharedImages.class, SharedImages::new));
+    responses = loop.getSharedInstance(ResponseScheduler.class, () -> new ResponseScheduler(loop));
     brokerExclusion = config.getBrokerExclusion();
     quota = new ProducerQuota(config.getCustomClientId());
     isExemptFromQuota = config.isNodeClient();
@@ -328,6 +331,7 @@ public final class GatewayClient implements GatewayPool.Owner {
 
   /** Closes the connections and stops all resending, without calling the listener. */
   public void close() {
+    isClosed = true;
     timer.cancel();
     retries.clearRequests();
     pool.close();
@@ -362,7 +366,13 @@ public final class GatewayClient implements GatewayPool.Owner {
       setDescription(response.description());
     } else {
       silenceTimeoutNanos -= silenceTimeoutNanos / SILENCE_TIMEOUT_DECAY_DIVISOR;
-      listener.onResponse(message);
+      responses.submitResponse(message, this::handleResponse);
+    }
+  }
+
+  private void handleResponse(Message response) {
+    if (!isClosed) {
+      listener.onResponse(response);
     }
   }
 
