@@ -7,10 +7,13 @@
   timed out: the resend and connection timeouts kept their assumption, and the test's copies shared no bandwidth.
 - **Partial fix:** for 5 s after a lost comparison, all three also allow for a link that is 32 times slower, by at most 3 s. At 8 and 4 Mbit/s, 9 of 9 calls committed.
 - **Cost:** within those 5 s, a producer with a large backlog resends later, and leaves a second slow gateway later.
-- **Open:** the first change of gateway still sends the record twice, so a record that needs half of `commit.timeout.ms` times out. Allowing for the slow link
-  from the start would delay every failover from a paused gateway.
-- **Open:** the livelock remains for a longer backlog, as another independent tester found. At 2 Mbit/s, transactions of 4 MB transmitted 11 to 30 MB and aborted after 47 to 120 s,
-  some as `PRODUCER_LOST`; `KafkaProducer` needed 17 s. At 4 Mbit/s, 5 MB aborted after 30 s. The outcomes were true. From the code, the allowance of 3 s is too short, each timeout or
-  change of gateway resends every pending write, and the copies delay the pings. No fix was attempted: treating a draining send buffer as progress, or bounding the unacknowledged
-  bytes, changes the failure detection of every commit.
-- **Tests:** `ProducerLivenessTest.commitsALargeRecordOnASlowUplink`. `commitsARecordWhoseTransferTakesMostOfTheCommitTimeout` and `flushesALongBacklogOnASlowUplink` are expected to fail.
+- **Still failed:** the first change of gateway sent the record twice, so a record that needed half of `commit.timeout.ms` timed out. At 2 Mbit/s, transactions of 4 MB transmitted 11 to 30 MB and aborted after 47 to 120 s,
+  as another independent tester found. Allowing for the slow link from the start would delay every failover from a paused gateway.
+- **Fix:** while a client's input keeps ending within a message, the node's transport sends `TransferProgress` every 50 ms. For 1 s after each, a producer with over 256 KiB of unacknowledged writes
+  does not leave that connection or resend on a timeout, and copies its pings to the standby. At 2 Mbit/s, 1 MB now commits in 4.3 s, and 4 MB in 18 to 19 s with 4.2 MB sent ([script](../../reproductions/slow-uplink-aborts-transactions/README.md)).
+- **Rejected:** counting the bytes that the client's kernel accepts. Its send buffer hides the last part of a transfer, and only the epoll transport can limit that buffer.
+- **Cost:** a producer with such a backlog leaves a gateway that fails during a transfer up to 1 s later, unless the controllers demote it first. It also stays on a gateway whose own link is slow, until that demotion.
+  The earlier allowances remain, for smaller backlogs and for nodes of release 0.4.
+- **Limit:** with one broker there is no standby, so a write that needs over 2 s can still get the producer's open transactions aborted as `PRODUCER_LOST`.
+- **Tests:** `ProducerLivenessTest`: `commitsARecordWhoseTransferTakesMostOfTheCommitTimeout`, `flushesALongBacklogOnASlowUplink`, `sendsALongBacklogOnceAndCommitsIt` and `leavesAGatewayThatPausesDuringASlowTransfer`.
+  The first two keep their sizes and limits, but use the simulator's new uplink: their former delay delivered no byte until the end, as only a dead link does.

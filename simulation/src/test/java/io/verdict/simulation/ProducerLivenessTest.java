@@ -10,11 +10,16 @@ import io.verdict.client.Committed;
 import io.verdict.client.Outcome;
 import io.verdict.client.Transaction;
 import io.verdict.client.VerdictProducer;
+import io.verdict.protocol.message.ControllerMessage.TransferProgress;
+import io.verdict.protocol.message.GatewayMessage.Forward;
+import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -30,6 +35,8 @@ import org.opentest4j.MultipleFailuresError;
 class ProducerLivenessTest {
   private static final int BURST_SIZE = 500;
   private static final String LARGE_VALUE = "x".repeat(1_000_000);
+  private static final List<ProducerRecord<String, String>> LARGE_RECORDS =
+      List.of(new ProducerRecord<>("outcomes", LARGE_VALUE));
 
   private final Scenario scenario = Scenario.startCluster(3, 3, 1);
   private final OutcomeClients clients = new OutcomeClients(scenario);
@@ -74,28 +81,75 @@ class ProducerLivenessTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void commitsALargeRecordOnASlowUplink(int transferSeconds) {
-    assertCommitsOnASharedUplink(ofSeconds(transferSeconds));
+    shareUplink(ofSeconds(transferSeconds));
+
+    assertCommitsALargeRecord();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "slow-uplink-causes-gateway-livelock: a change of gateway sends the record again",
-      withExceptions = MultipleFailuresError.class)
   void commitsARecordWhoseTransferTakesMostOfTheCommitTimeout() {
-    assertCommitsOnASharedUplink(ofSeconds(5));
+    limitUplink(ofSeconds(5));
+
+    assertCommitsALargeRecord();
   }
 
   @Test
   void flushesAShortBacklogOnASlowUplink() {
-    assertFlushesOnASharedUplink(ofMillis(250));
+    shareUplink(ofMillis(250));
+
+    assertFlushesFourRecords(ofMillis(250));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "slow-uplink-causes-gateway-livelock: a long backlog is resent repeatedly",
-      withExceptions = MultipleFailuresError.class)
   void flushesALongBacklogOnASlowUplink() {
-    assertFlushesOnASharedUplink(ofSeconds(4));
+    limitUplink(ofSeconds(4));
+
+    assertFlushesFourRecords(ofSeconds(4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendsALongBacklogOnceAndCommitsIt(boolean writesDirectly) {
+    clients.waitFor(clients.admin.createTopicAsync("uploads", 3, Map.of()));
+    for (int count = 0; count < (writesDirectly ? 100 : 1); count++) {
+      clients.commitNewKey(producer, "order-" + count);
+    }
+    limitUplink(ofSeconds(4));
+    List<Message> largeMessages = recordLargeMessages();
+    Transaction transaction = clients.flushTransaction(producer);
+    producer.sendRecord(transaction, new ProducerRecord<>("uploads", 0, "key", "small"));
+    producer.sendRecord(transaction, new ProducerRecord<>("uploads", 1, "key", "small"));
+    clients.waitFor(producer.flushTransactionAsync(transaction));
+    for (int count = 0; count < 4; count++) {
+      producer.sendRecord(transaction, new ProducerRecord<>("outcomes", LARGE_VALUE));
+    }
+    clients.waitFor(producer.flushTransactionAsync(transaction));
+
+    assertCommits(transaction);
+    assertThat(largeMessages.stream().map(message -> message instanceof Forward))
+        .containsExactlyElementsOf(Collections.nCopies(4, !writesDirectly));
+  }
+
+  @Test
+  void leavesAGatewayThatPausesDuringASlowTransfer() {
+    List<String> gatewayHosts = new ArrayList<>();
+    scenario.network.setInterceptor(
+        (sourceHost, targetHost, message) -> {
+          if (message instanceof TransferProgress) {
+            gatewayHosts.add(sourceHost);
+          }
+          return 0;
+        });
+    limitUplink(ofSeconds(2));
+    var outcome = producer.commitRecordsAsync("order", null, LARGE_RECORDS);
+    scenario.runFor(ofSeconds(1));
+
+    scenario.cluster.brokers.stream()
+        .filter(broker -> gatewayHosts.contains(broker.getHost()))
+        .forEach(broker -> broker.getProcess().pause());
+
+    assertThat(clients.waitFor(outcome)).isInstanceOf(Committed.class);
+    assertThat(Set.copyOf(gatewayHosts)).hasSize(2);
   }
 
   @Test
@@ -151,8 +205,7 @@ class ProducerLivenessTest {
   }
 
   /** Allows three times the transfer time of four records, and 1 s more. */
-  private void assertFlushesOnASharedUplink(Duration transferTime) {
-    shareUplink(transferTime);
+  private void assertFlushesFourRecords(Duration transferTime) {
     Transaction transaction = producer.beginTransaction();
     for (int count = 0; count < 4; count++) {
       producer.sendRecord(transaction, new ProducerRecord<>("outcomes", LARGE_VALUE));
@@ -163,7 +216,25 @@ class ProducerLivenessTest {
     assertAll(() -> assertThat(flushed).isCompleted());
   }
 
-  /** Each copy of a record waits for the earlier ones, on any connection. */
+  /** Each large record takes {@code transferTime}, and the nodes report its progress. */
+  private void limitUplink(Duration transferTime) {
+    scenario.network.setUplinkRate(
+        "application", LARGE_VALUE.length() * 1_000L / transferTime.toMillis());
+  }
+
+  private List<Message> recordLargeMessages() {
+    List<Message> messages = new ArrayList<>();
+    scenario.network.setInterceptor(
+        (sourceHost, targetHost, message) -> {
+          if (isLargeRequest(sourceHost, message)) {
+            messages.add(message);
+          }
+          return 0;
+        });
+    return messages;
+  }
+
+  /** As {@link #limitUplink} with nodes of release 0.4, which report no progress. */
   private void shareUplink(Duration transferTime) {
     AtomicLong transferEndNanos = new AtomicLong();
     delayLargeMessages(
@@ -174,22 +245,20 @@ class ProducerLivenessTest {
         });
   }
 
-  private void assertCommitsOnASharedUplink(Duration transferTime) {
-    shareUplink(transferTime);
-    List<ProducerRecord<String, String>> records =
-        List.of(new ProducerRecord<>("outcomes", LARGE_VALUE));
-
-    var actual = clients.waitFor(producer.commitRecordsAsync("order", null, records));
+  private void assertCommitsALargeRecord() {
+    var actual = clients.waitFor(producer.commitRecordsAsync("order", null, LARGE_RECORDS));
     assertAll(() -> assertThat(actual).isInstanceOf(Committed.class));
   }
 
   private void delayLargeMessages(LongSupplier delayNanos) {
     scenario.network.setInterceptor(
         (sourceHost, targetHost, message) ->
-            sourceHost.equals("application")
-                    && MessageCodec.INSTANCE.encode(message).length >= LARGE_VALUE.length()
-                ? delayNanos.getAsLong()
-                : 0);
+            isLargeRequest(sourceHost, message) ? delayNanos.getAsLong() : 0);
+  }
+
+  private static boolean isLargeRequest(String sourceHost, Message message) {
+    return sourceHost.equals("application")
+        && MessageCodec.INSTANCE.encode(message).length >= LARGE_VALUE.length();
   }
 
   private void assertCommits(Transaction transaction) {

@@ -71,7 +71,8 @@ final class PendingSends {
    */
   private CompletableFuture<Void> sendBuffered = CompletableFuture.completedFuture(null);
 
-  private volatile CompletableFuture<Void> commitCallEnded = CompletableFuture.completedFuture(null);
+  private volatile CompletableFuture<Void> commitCallEnded =
+      CompletableFuture.completedFuture(null);
 
   private final Deque<Send> sends = new ArrayDeque<>();
   private final Set<String> topics = new LinkedHashSet<>();

@@ -229,4 +229,11 @@ public sealed interface ControllerMessage extends Message {
   /** Tells a client why its connection is being closed. The transport consumes it. */
   @Tag(22)
   record ProtocolError(String detail) implements ControllerMessage {}
+
+  /**
+   * Tells a client that its input is arriving, but slowly. The transport sends and consumes it.
+   * Wire version 5.
+   */
+  @Tag(57)
+  record TransferProgress() implements ControllerMessage {}
 }

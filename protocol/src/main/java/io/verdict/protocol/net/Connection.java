@@ -36,6 +36,14 @@ public interface Connection {
   /** Returns {@link Clock#getActiveNanos} at the time when bytes last arrived. */
   long getLastReceiveNanos();
 
+  /**
+   * Returns {@link Clock#getActiveNanos} at the time when a node last reported that it is slowly
+   * receiving this client's messages, or {@link Long#MIN_VALUE}.
+   */
+  default long getLastProgressNanos() {
+    return Long.MIN_VALUE;
+  }
+
   /** Writes the buffered messages and closes; {@link ConnectionHandler#onClose} follows later. */
   void close();
 }

@@ -18,6 +18,9 @@ public final class TransportRules {
   /** After this, a second attempt beside a silent one tries another IP address of its host name. */
   public static final long NEXT_ADDRESS_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A node reports progress at this interval while a client's input ends within a message. */
+  public static final long PROGRESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   /** Exceeds the largest metadata snapshot that the count limits of release 0.4 allowed. */
   private static final int MAX_V5_MESSAGE_BYTES = 48 << 20;
 

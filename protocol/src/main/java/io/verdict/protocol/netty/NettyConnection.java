@@ -89,6 +89,11 @@ final class NettyConnection extends ByteToMessageDecoder
   private boolean mayHavePartialFrame = true;
 
   private long lastReceiveNanos;
+  private long lastProgressNanos = Long.MIN_VALUE;
+
+  /** When to report a client's partial frame, or the maximum if the input ends with a whole one. */
+  private long progressDueNanos = Long.MAX_VALUE;
+
   private boolean closed;
 
   /**
@@ -201,6 +206,11 @@ final class NettyConnection extends ByteToMessageDecoder
   }
 
   @Override
+  public long getLastProgressNanos() {
+    return lastProgressNanos;
+  }
+
+  @Override
   public void close() {
     loop.checkThread();
     Channel openChannel = isOpen() && !isPeerUnderReview ? channel : null;
@@ -294,6 +304,23 @@ final class NettyConnection extends ByteToMessageDecoder
     super.channelReadComplete(context);
     mayHavePartialFrame = internalBuffer().isReadable();
     chargeBuffers();
+    if (clientLimits != null) {
+      reportProgress();
+    }
+  }
+
+  /** A client cannot tell a slow uplink from a dead node, since its probes wait behind its data. */
+  private void reportProgress() {
+    if (!mayHavePartialFrame) {
+      progressDueNanos = Long.MAX_VALUE;
+      return;
+    }
+    long nextDueNanos = lastReceiveNanos + TransportRules.PROGRESS_INTERVAL_NANOS;
+    if (lastReceiveNanos >= progressDueNanos && supportsVersion(Versions.V5)) {
+      send(new ControllerMessage.TransferProgress());
+      progressDueNanos = nextDueNanos;
+    }
+    progressDueNanos = Math.min(progressDueNanos, nextDueNanos);
   }
 
   @Override
@@ -410,6 +437,8 @@ final class NettyConnection extends ByteToMessageDecoder
     }
     if (value instanceof ControllerMessage.ProtocolError error) {
       abort(CloseReason.LOST, "The remote end refused its input: " + error.detail());
+    } else if (value instanceof ControllerMessage.TransferProgress) {
+      lastProgressNanos = lastReceiveNanos;
     } else if (value instanceof Message message && TransportRules.isPermitted(getPeer(), message)) {
       if (hostAddresses != null) {
         hostAddresses.recordResult(connectedAddress);

@@ -32,6 +32,11 @@ public record ClientTiming(Timing base) {
     return 2 * PromiseLimits.ABORT_NANOS / 3;
   }
 
+  /** Returns for how long a node's report of a slow transfer holds. It spans retransmissions. */
+  public long getTransferProgressNanos() {
+    return 2 * base.getDurableResponseNanos();
+  }
+
   /** Returns the interval of a producer's checks of its gateways. */
   public long getGatewayCheckNanos() {
     return base.getResponseNanos() / 4;

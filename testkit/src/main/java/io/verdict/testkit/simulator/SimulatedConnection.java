@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.ControllerMessage.TransferProgress;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.net.Address;
@@ -37,6 +38,7 @@ final class SimulatedConnection implements Connection {
   private EventLoop.@Nullable Timer handshakeTimer;
   private boolean closed;
   private long lastReceiveNanos;
+  private long lastProgressNanos = Long.MIN_VALUE;
 
   /** Bytes that the remote loop has not read. Socket buffers are not modeled. */
   private long unreadBytes;
@@ -119,6 +121,11 @@ final class SimulatedConnection implements Connection {
   @Override
   public long getLastReceiveNanos() {
     return lastReceiveNanos;
+  }
+
+  @Override
+  public long getLastProgressNanos() {
+    return lastProgressNanos;
   }
 
   @Override
@@ -233,9 +240,14 @@ final class SimulatedConnection implements Connection {
     long delayNanos =
         output.drawDelayNanos()
             + output.chargeWrite(getProcess(), receiver.getProcess(), byteCount);
+    SimulatedUplink uplink = simulator.getNetwork().findUplink(getLocalHost());
     for (Frame frame : unflushedFrames) {
+      long transferNanos =
+          uplink == null
+              ? 0
+              : uplink.transferMessage(frame.bytes.length, receiver::receivePartialFrame);
       output.sendPacket(
-          delayNanos + frame.extraDelayNanos,
+          delayNanos + frame.extraDelayNanos + transferNanos,
           () ->
               receiver.loop.addNetworkEvent(
                   receiver,
@@ -243,6 +255,18 @@ final class SimulatedConnection implements Connection {
                   () -> receiver.receiveFrame(frame.bytes)));
     }
     unflushedFrames.clear();
+  }
+
+  private void receivePartialFrame() {
+    if (!simulator.getNetwork().isBlocked(getRemoteHost(), getLocalHost())) {
+      loop.addNetworkEvent(
+          this,
+          0,
+          () -> {
+            lastReceiveNanos = loop.getActiveNanos();
+            send(new TransferProgress());
+          });
+    }
   }
 
   private void receiveFrame(byte[] bytes) {
@@ -253,7 +277,9 @@ final class SimulatedConnection implements Connection {
     lastReceiveNanos = loop.getActiveNanos();
     loop.chargeReceivedMessage(bytes.length);
     Message message = MessageCodec.INSTANCE.decode(bytes);
-    if (TransportRules.isPermitted(getPeer(), message)) {
+    if (message instanceof TransferProgress) {
+      lastProgressNanos = lastReceiveNanos;
+    } else if (TransportRules.isPermitted(getPeer(), message)) {
       SimulatedThread thread = simulator.currentThread;
       long startCount = thread == null ? 0 : thread.getStepInstructionCount();
       requireNonNull(handler).onMessage(this, message);

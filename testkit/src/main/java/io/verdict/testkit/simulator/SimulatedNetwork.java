@@ -49,6 +49,7 @@ public final class SimulatedNetwork {
   private final Map<Address, String> hostsByAddress = new HashMap<>();
   private final Map<Link, DelayRange> linkDelays = new HashMap<>();
   private final Map<String, Long> sendDelayNanosByHost = new HashMap<>();
+  private final Map<String, SimulatedUplink> uplinksByHost = new HashMap<>();
   private final Set<Link> blockedLinks = new HashSet<>();
   private final Set<String> isolatedHosts = new HashSet<>();
   private final Set<String> unpoweredHosts = new HashSet<>();
@@ -76,6 +77,11 @@ public final class SimulatedNetwork {
   /** Adds {@code delay} to every packet that {@code host} sends. */
   public void setSendDelay(String host, Duration delay) {
     sendDelayNanosByHost.put(host, delay.toNanos());
+  }
+
+  /** Makes the large messages of all connections of {@code host} share a slow link. */
+  public void setUplinkRate(String host, long bytesPerSecond) {
+    uplinksByHost.put(host, new SimulatedUplink(simulator, bytesPerSecond));
   }
 
   /** Sends the matching batches as their parts, so that each part has the cost of a message. */
@@ -147,6 +153,10 @@ public final class SimulatedNetwork {
 
   @Nullable Listener findListener(Address address) {
     return listeners.get(address);
+  }
+
+  @Nullable SimulatedUplink findUplink(String host) {
+    return uplinksByHost.get(host);
   }
 
   String getHost(Address address) {

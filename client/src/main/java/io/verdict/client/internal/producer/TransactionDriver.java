@@ -256,7 +256,8 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
         abortTransaction(transaction, AbortReason.FENCED, detail);
         epochManager.reopenEpoch(transaction.id);
       }
-      case SEQUENCE_EXPIRED, WRITE_REJECTED -> abortTransaction(transaction, AbortReason.WRITE_FAILED, detail);
+      case SEQUENCE_EXPIRED, WRITE_REJECTED ->
+          abortTransaction(transaction, AbortReason.WRITE_FAILED, detail);
       case NO_QUORUM -> failWrite(transaction, Unknown.Reason.NO_QUORUM, detail);
       case DISK_FULL -> failWrite(transaction, Unknown.Reason.DISK_FULL, detail);
       case NOT_AUTHORIZED -> {

@@ -1,7 +1,5 @@
 package io.verdict.client.internal.producer;
 
-import java.util.Set;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -18,6 +16,8 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.WriteSequences;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -257,6 +257,7 @@ final class WriteSender {
         // A voting write times out with its commit request.
         if (writes.stream().noneMatch(write -> write.batch != null && write.commitPart == null)
             || view.hasWritesInTransit()
+            || (leader != null && view.isTransferring(leader))
             || !retries.tryAcquireResend(this)) {
           return true;
         }

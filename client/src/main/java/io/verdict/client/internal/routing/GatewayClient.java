@@ -313,11 +313,18 @@ public final class GatewayClient implements GatewayPool.Owner {
   }
 
   /**
-   * Returns whether a probe shows that earlier writes have not reached the gateway. A copy would
-   * only wait behind them, and a change of gateway resends them anyway.
+   * Returns whether a probe or the gateway shows that earlier writes have not reached it. A copy
+   * would only wait behind them, and a change of gateway resends them anyway.
    */
   public boolean hasWritesInTransit() {
-    return hasWriteBacklog() && pool.getBypassConnection() != null;
+    return pool.isTransferring() || (hasWriteBacklog() && pool.getBypassConnection() != null);
+  }
+
+  @Override
+  public boolean isTransferring(Connection connection) {
+    return hasWriteBacklog()
+        && connection.getLastProgressNanos()
+            > loop.getActiveNanos() - getTiming().getTransferProgressNanos();
   }
 
   @Override

@@ -64,6 +64,9 @@ final class GatewayPool {
     /** Returns whether pings may need the standby to pass the unacknowledged writes. */
     boolean hasWriteBacklog();
 
+    /** Returns whether a backlog of writes is known to be arriving over {@code connection}. */
+    boolean isTransferring(Connection connection);
+
     /** As {@link io.verdict.protocol.cluster.MetadataFollower#startSubscription}. */
     long startSubscription(boolean hasOtherSource);
 
@@ -116,7 +119,14 @@ final class GatewayPool {
 
   /** Returns the standby's connection while the active gateway's probe waits in a queue. */
   @Nullable Connection getBypassConnection() {
-    return standby != null && comparisons.isStandbyAhead() ? standby.connection : null;
+    return standby != null && (comparisons.isStandbyAhead() || isTransferring())
+        ? standby.connection
+        : null;
+  }
+
+  /** Returns whether the active gateway is slowly receiving a backlog of writes. */
+  boolean isTransferring() {
+    return active != null && owner.isTransferring(active.connection);
   }
 
   /** Returns whether the standby took over a few seconds ago, because it was faster. */
@@ -194,6 +204,10 @@ final class GatewayPool {
 
   /** Replaces the gateways that are slow, silent or out of service. */
   void checkGateways() {
+    if (isTransferring()) {
+      // The probes wait behind the writes, and so would those of another gateway.
+      comparisons.discardComparisons();
+    }
     if (standby != null && comparisons.pollStandbyFailure()) {
       standby.expiryNanos = 0;
     }

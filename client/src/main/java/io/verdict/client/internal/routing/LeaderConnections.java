@@ -137,7 +137,7 @@ public final class LeaderConnections {
       link.connection.send(new Ping());
       long timeoutNanos =
           view.getTiming().base().getDurableResponseNanos() + view.getBacklogNanos();
-      link.pingTimer = loop.schedule(timeoutNanos, link::failLink);
+      link.startPingTimer(timeoutNanos);
     }
   }
 
@@ -232,6 +232,19 @@ public final class LeaderConnections {
     @Override
     public void onClose(Connection closed, CloseReason reason, String detail) {
       failLink();
+    }
+
+    void startPingTimer(long timeoutNanos) {
+      pingTimer =
+          loop.schedule(
+              timeoutNanos,
+              () -> {
+                if (view.isTransferring(connection)) {
+                  startPingTimer(view.getTiming().base().getDurableResponseNanos());
+                } else {
+                  failLink();
+                }
+              });
     }
 
     void failLink() {

@@ -122,6 +122,11 @@ final class PathComparisons {
     comparisonsByGroupId.remove(groupId);
   }
 
+  /** Forgets all probes, without counting a defeat. */
+  void discardComparisons() {
+    comparisonsByGroupId.clear();
+  }
+
   /** Discards the results of a standby that has failed. */
   void forgetStandby() {
     comparisonsByGroupId
