@@ -56,6 +56,7 @@ public final class MetadataImage implements ClusterMetadata {
   private int clusterVersion = Versions.V1;
   private Timing timing = Timing.DEFAULT;
   private long version;
+  private final List<TopicMetadata> lastRemovedTopics = new ArrayList<>();
 
   /** Returns a map whose iterations may be nested, unlike those of Agrona's default. */
   private static Int2ObjectHashMap<PartitionMetadata> createPartitionMap() {
@@ -94,6 +95,7 @@ public final class MetadataImage implements ClusterMetadata {
   }
 
   public Update applyDelta(long newVersion, MetadataDelta delta) {
+    lastRemovedTopics.clear();
     IntHashSet changed = new IntHashSet();
     IntHashSet rerouted = new IntHashSet();
     for (Change change : delta.changes()) {
@@ -103,6 +105,11 @@ public final class MetadataImage implements ClusterMetadata {
         brokers.values().stream().sorted(Comparator.comparingInt(BrokerMetadata::nodeId)).toList();
     version = newVersion;
     return new Update(toSortedArray(changed), toSortedArray(rerouted));
+  }
+
+  /** Returns the topics that the latest delta removed, which it names only by their ids. */
+  public List<TopicMetadata> getLastRemovedTopics() {
+    return List.copyOf(lastRemovedTopics);
   }
 
   /** Replaces everything. Every old or new partition counts as changed. */
@@ -234,6 +241,7 @@ public final class MetadataImage implements ClusterMetadata {
     if (topic == null) {
       throw new InvariantViolation("Metadata delta removes unknown topicId=" + topicId);
     }
+    lastRemovedTopics.add(topic);
     topicsByName.remove(topic.name());
     for (int groupId : topic.groupIds()) {
       partitions.remove(groupId);

@@ -46,7 +46,7 @@ final class MetadataPublisher {
     this.loop = loop;
     this.image = image;
     this.registry = registry;
-    feed = new MetadataFeed(image, authorizer);
+    feed = new MetadataFeed(loop, image, authorizer);
     registry.setGainListener(() -> loop.execute(this::publishDue));
     registry.setCandidacyListener(candidacy -> loop.execute(() -> sendCandidacy(candidacy)));
   }

@@ -88,7 +88,7 @@ public final class Gateway implements ClusterView.Listener {
     this.cluster = cluster;
     loop = context.loop();
     credits = new CreditPool(context, cluster);
-    feed = new MetadataFeed(cluster.getMetadata(), context.authorizer());
+    feed = new MetadataFeed(context.loop(), cluster.getMetadata(), context.authorizer());
     router = new RequestRouter(context, minRelayBrokerCount, this::onRouteChange);
   }
 

@@ -1,5 +1,7 @@
 package io.verdict.server.security;
 
+import java.util.stream.Collectors;
+import com.google.common.collect.Iterables;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.metadata.AccessMetadata;
@@ -37,6 +39,9 @@ public final class Authorizer {
 
   /** By principal, then by resource type and operation. Entries are computed on first use. */
   private final Map<String, @Nullable Permission[]> permissions = new HashMap<>();
+
+  /** Saves each principal a scan of all ACLs after a change. */
+  private Map<String, List<Acl>> aclsByPrincipal = Map.of();
 
   private long cachedChangeCount;
 
@@ -157,6 +162,7 @@ public final class Authorizer {
         || permissions.size() > MAX_CACHED_PRINCIPALS) {
       cachedChangeCount = access.getChangeCount();
       permissions.clear();
+      aclsByPrincipal = access.getAcls().stream().collect(Collectors.groupingBy(Acl::principal));
     }
     @Nullable Permission[] cached =
         permissions.computeIfAbsent(principal, unused -> new Permission[PERMISSION_COUNT]);
@@ -164,18 +170,16 @@ public final class Authorizer {
     int index = type.ordinal() * OPERATION_COUNT + operation.ordinal();
     Permission permission = cached[index];
     if (permission == null) {
-      permission = computePermission(access, principal, operation, type);
+      permission = computePermission(principal, operation, type);
       cached[index] = permission;
     }
     return permission;
   }
 
-  private static Permission computePermission(
-      AccessMetadata access, String principal, Operation operation, ResourceType type) {
+  private Permission computePermission(String principal, Operation operation, ResourceType type) {
     Permission permission = new Permission(new NamePatterns(), new NamePatterns());
-    for (Acl acl : access.getAcls()) {
-      if (acl.resourceType() != type
-          || !(acl.principal().equals(principal) || acl.principal().equals(Acl.ANY_PRINCIPAL))) {
+    for (Acl acl : Iterables.concat(aclsByPrincipal.getOrDefault(principal, List.of()), aclsByPrincipal.getOrDefault(Acl.ANY_PRINCIPAL, List.of()))) {
+      if (acl.resourceType() != type) {
         continue;
       }
       if (acl.denied() && (acl.operation() == operation || acl.operation() == Operation.ALL)) {

@@ -1,5 +1,11 @@
 package io.verdict.server.security;
 
+import java.util.stream.Collectors;
+import java.util.function.IntPredicate;
+import java.util.UUID;
+import java.util.HashSet;
+import java.util.Set;
+import io.verdict.protocol.security.Acl;
 import com.google.common.collect.Maps;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.MetadataDelta;
@@ -24,17 +30,20 @@ import java.util.stream.IntStream;
 
 /** Reduces metadata to what one client may see: no ACL or verifier, and only its own topics. */
 public record MetadataFilter(Authorizer authorizer, ClusterMetadata metadata, String principal) {
-  /**
-   * Returns whether {@code delta} can change which partitions a client sees. Visibility is judged
-   * by the current metadata, so a restricted client crosses such a delta by a snapshot.
-   */
-  public static boolean changesVisibility(MetadataDelta delta) {
-    return delta.changes().stream()
-        .anyMatch(
-            change ->
-                change instanceof AccessChange
-                    || change instanceof SetTopic
-                    || change instanceof RemoveTopic);
+  /** Returns the principals, or their wildcard, whose ACLs on topics {@code delta} changes. */
+  public static Set<String> findAffectedPrincipals(MetadataDelta delta) {
+    List<Acl> acls = new ArrayList<>();
+    for (Change change : delta.changes()) {
+      if (change instanceof MetadataDelta.AddAcls add) {
+        acls.addAll(add.acls());
+      } else if (change instanceof MetadataDelta.RemoveAcls remove) {
+        acls.addAll(remove.acls());
+      }
+    }
+    return acls.stream()
+        .filter(acl -> acl.resourceType() == ResourceType.TOPIC)
+        .map(Acl::principal)
+        .collect(Collectors.toSet());
   }
 
   public static MetadataDelta removeAccessChanges(MetadataDelta delta) {
@@ -42,19 +51,33 @@ public record MetadataFilter(Authorizer authorizer, ClusterMetadata metadata, St
         delta.changes().stream().filter(change -> !(change instanceof AccessChange)).toList());
   }
 
-  public MetadataDelta filterDelta(MetadataDelta delta) {
+  /**
+   * @param removedTopics those that {@code delta} or a later one removes, which the current
+   *     metadata no longer names
+   */
+  public MetadataDelta filterDelta(MetadataDelta delta, List<TopicMetadata> removedTopics) {
+    if (authorizer.isUnrestricted(principal)) {
+      return removeAccessChanges(delta);
+    }
+    Set<UUID> removedTopicIds = new HashSet<>();
+    Set<Integer> removedGroupIds = new HashSet<>();
+    for (TopicMetadata topic : removedTopics) {
+      if (isVisible(topic.name())) {
+        removedTopicIds.add(topic.topicId());
+        Arrays.stream(topic.groupIds()).forEach(removedGroupIds::add);
+      }
+    }
+    IntPredicate isGroupVisible = groupId -> isVisible(groupId) || removedGroupIds.contains(groupId);
     List<Change> changes = new ArrayList<>();
     for (Change change : removeAccessChanges(delta).changes()) {
-      if (authorizer.isUnrestricted(principal)) {
-        changes.add(change);
-      } else {
-        addVisiblePart(change, changes);
+      if (!(change instanceof RemoveTopic remove) || removedTopicIds.contains(remove.topicId())) {
+        addVisiblePart(change, isGroupVisible, changes);
       }
     }
     return new MetadataDelta(changes);
   }
 
-  private void addVisiblePart(Change change, List<Change> changes) {
+  private void addVisiblePart(Change change, IntPredicate isGroupVisible, List<Change> changes) {
     if (change instanceof SetTopic set) {
       TopicMetadata topic = set.topic();
       if (isVisible(topic.name())) {
@@ -67,7 +90,7 @@ public record MetadataFilter(Authorizer authorizer, ClusterMetadata metadata, St
                 new TopicMetadata(topic.topicId(), topic.name(), topic.groupIds(), configs)));
       }
     } else if (change instanceof SetReplicas set) {
-      int[] groupIds = Arrays.stream(set.groupIds()).filter(this::isVisible).toArray();
+      int[] groupIds = Arrays.stream(set.groupIds()).filter(isGroupVisible).toArray();
       if (groupIds.length > 0) {
         changes.add(
             new SetReplicas(
@@ -76,7 +99,7 @@ public record MetadataFilter(Authorizer authorizer, ClusterMetadata metadata, St
     } else if (change instanceof SetLeader set) {
       int[] indexes =
           IntStream.range(0, set.groupIds().length)
-              .filter(index -> isVisible(set.groupIds()[index]))
+              .filter(index -> isGroupVisible.test(set.groupIds()[index]))
               .toArray();
       if (indexes.length > 0) {
         changes.add(
@@ -86,7 +109,7 @@ public record MetadataFilter(Authorizer authorizer, ClusterMetadata metadata, St
                 set.leaderId(),
                 set.incarnationId()));
       }
-    } else if (!(change instanceof SetAddingReplicas set) || isVisible(set.groupId())) {
+    } else if (!(change instanceof SetAddingReplicas set) || isGroupVisible.test(set.groupId())) {
       changes.add(change);
     }
   }
