@@ -223,7 +223,7 @@ public final class Controller {
   private void trimLog() {
     LogReader log = replica.getLogReader();
     List<LogReader.Segment> segments = log.getSegments();
-    if (!segments.isEmpty() && segments.get(segments.size() - 1).sizeBytes() > SEGMENT_BYTES) {
+    if (!segments.isEmpty() && segments.get(segments.size() - 1).entryBytes() > SEGMENT_BYTES) {
       log.rollSegment();
     }
     if (segments.size() > RETAINED_SEGMENT_COUNT) {
