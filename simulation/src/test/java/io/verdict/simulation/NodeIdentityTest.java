@@ -170,9 +170,6 @@ class NodeIdentityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "old-copy-discards-a-current-disk: either of two nodes may be the old copy",
-      withExceptions = MultipleFailuresError.class)
   void keepsItsMajorityWhenACopyReturnsToOneRestartedWitness() {
     checkReturnOfTwoCopies(
         scenario -> {

@@ -245,9 +245,14 @@ public final class StartupCheck {
             foreignNodes.listNodeIds());
         return;
       }
+      String awaitedControllers =
+          isReplacementUndecided()
+              ? "another controller, because controllers %s know only another data directory of this node"
+                  .formatted(replacedControllerIds)
+              : "a controller majority";
       LOG.warn(
           "Waiting for {}; no answer from {}",
-          history == null ? "all controllers to found the cluster" : "a controller majority",
+          history == null ? "all controllers to found the cluster" : awaitedControllers,
           queries.values().stream().filter(query -> query.answeredBy == null).toList());
     }
   }
@@ -269,7 +274,7 @@ public final class StartupCheck {
         loop.getActiveNanos() - startNanos >= timing.getWitnessTimeoutNanos()
             || queries.values().stream().allMatch(query -> query.answeredBy != null || query.down);
     ClusterHistory majorityHistory = findMajorityHistory();
-    if (!complete && majorityHistory != null && witnessesHeard) {
+    if (!complete && majorityHistory != null && witnessesHeard && !isReplacementUndecided()) {
       completeCheck(majorityHistory);
     }
   }
@@ -322,16 +327,35 @@ public final class StartupCheck {
     return members;
   }
 
+  /** A recovery plan names this directory, and has removed the votes that it must not keep. */
+  private boolean mayBeReplaced() {
+    return hasJoinedEarlier && !directory.hasStagedRecovery() && !isWitnessed;
+  }
+
+  private boolean isReplacementProven() {
+    return isReplaced || replacedControllerIds.size() > controllers.size() / 2;
+  }
+
+  /**
+   * Returns whether this node's majority needs controllers that know only another directory of it.
+   * Either they or this node run on an old copy, so they could form no quorum together. Only a
+   * further controller can tell which, and the answer is lost once this node has served.
+   */
+  private boolean isReplacementUndecided() {
+    int answerCount = getAnsweredControllers().size();
+    return !oldCopy
+        && mayBeReplaced()
+        && !isReplacementProven()
+        && !replacedControllerIds.isEmpty()
+        && answerCount < controllers.size()
+        && answerCount - replacedControllerIds.size() <= controllers.size() / 2;
+  }
+
   private void completeCheck(ClusterHistory finalHistory) {
     complete = true;
     queries.values().forEach(Query::close);
     boolean isOldCopy = oldCopy;
-    // A recovery plan names this directory, and has removed the votes that it must not keep.
-    boolean needsNewId =
-        hasJoinedEarlier
-            && !directory.hasStagedRecovery()
-            && !isWitnessed
-            && (isReplaced || replacedControllerIds.size() > controllers.size() / 2);
+    boolean needsNewId = mayBeReplaced() && isReplacementProven();
     boolean isNewMember = isOldCopy || !isWitnessed;
     knownDirectoryIds.addAll(positions.listDirectoryIds());
     List<Long> earlierDirectoryIds = List.copyOf(knownDirectoryIds);
