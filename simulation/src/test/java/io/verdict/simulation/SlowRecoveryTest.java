@@ -78,6 +78,17 @@ class SlowRecoveryTest {
     assertAll(() -> assertThat(actual).isLessThan(BLOCKING_LIMIT));
   }
 
+  @Test
+  void keepsTheAppointeeWhileTheLaggingVoterCatchesUp() {
+    int groupId = cluster.getMetadata().getTopic(Topics.PERMANENT.get(0)).groupIds()[0];
+    int previousEpoch = cluster.getMetadata().getPartition(groupId).leaderEpoch();
+
+    assertThat(measureBlockingDuringRebuild(ofSeconds(12))).isLessThan(BLOCKING_LIMIT);
+
+    assertThat(cluster.getMetadata().getPartition(groupId).leaderEpoch())
+        .isEqualTo(previousEpoch + 1);
+  }
+
   /** Restarts all nodes, which do nothing for {@code startupDelay} after binding their ports. */
   private Duration measureResolutionAfterRestart(Duration startupDelay) {
     CheckoutAttempt attempt = abandonTransaction();

@@ -39,7 +39,11 @@ public final class PartitionReporter {
 
   private static final class Appointment {
     PartitionMetadata partition;
-    long lastServingNanos;
+
+    /** When the appointee last served, or came closer to serving. */
+    long lastProgressNanos;
+
+    long catchUpIndex;
     @Nullable PartitionReport sentReport;
 
     /** The last index at the previous report of the loads, or 0. */
@@ -47,7 +51,7 @@ public final class PartitionReporter {
 
     Appointment(PartitionMetadata partition, long nowNanos) {
       this.partition = partition;
-      lastServingNanos = nowNanos;
+      lastProgressNanos = nowNanos;
     }
   }
 
@@ -155,12 +159,18 @@ public final class PartitionReporter {
         || !replica.isLeader()
         || replica.getTerm() != partition.leaderEpoch()
         || !replica.hasQuorum()) {
-      return nowNanos - appointment.lastServingNanos > quorumTimeoutNanos
+      // Any other appointee would wait for the same voter, and may have to adopt this log first.
+      long previousIndex = appointment.catchUpIndex;
+      appointment.catchUpIndex = replica == null ? 0 : replica.getCatchUpIndex();
+      if (previousIndex > 0 && appointment.catchUpIndex > previousIndex) {
+        appointment.lastProgressNanos = nowNanos;
+      }
+      return nowNanos - appointment.lastProgressNanos > quorumTimeoutNanos
           ? new PartitionReport(
               partition.groupId(), partition.leaderEpoch(), false, List.of(), List.of(), null)
           : null;
     }
-    appointment.lastServingNanos = nowNanos;
+    appointment.lastProgressNanos = nowNanos;
     List<Integer> caughtUpNodeIds = new ArrayList<>();
     for (int nodeId : partition.replicaNodeIds()) {
       if (replica.isInSync(nodeId)) {

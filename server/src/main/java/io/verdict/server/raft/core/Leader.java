@@ -218,6 +218,15 @@ public final class Leader implements Role {
     }
   }
 
+  /** Returns the last index that a majority stores, if that is too low to commit, or else 0. */
+  long getCatchUpIndex() {
+    long index = raiseToMajorityIndex(0, log.getSyncedIndex());
+    for (Replicator replicator : replicators) {
+      index = raiseToMajorityIndex(index, replicator.getMatchIndex());
+    }
+    return index < Math.max(log.getCommitIndex(), termStartIndex) ? index : 0;
+  }
+
   private long raiseToMajorityIndex(long index, long candidateIndex) {
     if (candidateIndex <= index) {
       return index;

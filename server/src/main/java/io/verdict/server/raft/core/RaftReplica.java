@@ -453,6 +453,11 @@ public final class RaftReplica implements ReplicaContext {
   }
 
   @Override
+  public long getCatchUpIndex() {
+    return role instanceof Leader leader ? leader.getCatchUpIndex() : 0;
+  }
+
+  @Override
   public boolean isCutOff() {
     return role instanceof Leader leader
         ? !leader.isInContactWithMajority()
