@@ -31,7 +31,9 @@ public interface Replica {
    */
   boolean hasQuorum();
 
-  /** Returns how far the lagging voters have come if a leader's quorum waits for them, or else 0. */
+  /**
+   * Returns how far the lagging voters have come if a leader's quorum waits for them, or else 0.
+   */
   long getCatchUpIndex();
 
   /** Returns whether so many of the other replicas are silent that the rest are no majority. */

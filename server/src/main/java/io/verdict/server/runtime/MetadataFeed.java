@@ -175,7 +175,8 @@ public final class MetadataFeed {
             && deltasByBaseVersion.tailMap(subscriber.version).values().stream()
                 .map(RetainedDelta::aclPrincipals)
                 .anyMatch(
-                    names -> names.contains(peer.principal()) || names.contains(Acl.ANY_PRINCIPAL)));
+                    names ->
+                        names.contains(peer.principal()) || names.contains(Acl.ANY_PRINCIPAL)));
   }
 
   private boolean lacksLargeUpdate(long version) {

@@ -1,6 +1,5 @@
 package io.verdict.server.security;
 
-import java.util.stream.Collectors;
 import com.google.common.collect.Iterables;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.ThrottledLog;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -178,7 +178,10 @@ public final class Authorizer {
 
   private Permission computePermission(String principal, Operation operation, ResourceType type) {
     Permission permission = new Permission(new NamePatterns(), new NamePatterns());
-    for (Acl acl : Iterables.concat(aclsByPrincipal.getOrDefault(principal, List.of()), aclsByPrincipal.getOrDefault(Acl.ANY_PRINCIPAL, List.of()))) {
+    for (Acl acl :
+        Iterables.concat(
+            aclsByPrincipal.getOrDefault(principal, List.of()),
+            aclsByPrincipal.getOrDefault(Acl.ANY_PRINCIPAL, List.of()))) {
       if (acl.resourceType() != type) {
         continue;
       }

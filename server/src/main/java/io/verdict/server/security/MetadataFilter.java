@@ -1,11 +1,5 @@
 package io.verdict.server.security;
 
-import java.util.stream.Collectors;
-import java.util.function.IntPredicate;
-import java.util.UUID;
-import java.util.HashSet;
-import java.util.Set;
-import io.verdict.protocol.security.Acl;
 import com.google.common.collect.Maps;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.MetadataDelta;
@@ -19,13 +13,19 @@ import io.verdict.protocol.metadata.MetadataDelta.SetTopic;
 import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.protocol.security.Acl;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Reduces metadata to what one client may see: no ACL or verifier, and only its own topics. */
@@ -52,6 +52,8 @@ public record MetadataFilter(Authorizer authorizer, ClusterMetadata metadata, St
   }
 
   /**
+   * Returns the part of {@code delta} that the current ACLs let the principal see.
+   *
    * @param removedTopics those that {@code delta} or a later one removes, which the current
    *     metadata no longer names
    */
@@ -67,7 +69,8 @@ public record MetadataFilter(Authorizer authorizer, ClusterMetadata metadata, St
         Arrays.stream(topic.groupIds()).forEach(removedGroupIds::add);
       }
     }
-    IntPredicate isGroupVisible = groupId -> isVisible(groupId) || removedGroupIds.contains(groupId);
+    IntPredicate isGroupVisible =
+        groupId -> isVisible(groupId) || removedGroupIds.contains(groupId);
     List<Change> changes = new ArrayList<>();
     for (Change change : removeAccessChanges(delta).changes()) {
       if (!(change instanceof RemoveTopic remove) || removedTopicIds.contains(remove.topicId())) {

@@ -37,7 +37,9 @@ class MetadataLogRetentionTest {
         new CreateAcls(
             IntStream.range(0, aclCount)
                 .mapToObj(index -> prefix + "t".repeat(230) + index)
-                .map(name -> new Acl("User:a", Operation.READ, ResourceType.TOPIC, name, false, false))
+                .map(
+                    name ->
+                        new Acl("User:a", Operation.READ, ResourceType.TOPIC, name, false, false))
                 .toList()));
   }
 

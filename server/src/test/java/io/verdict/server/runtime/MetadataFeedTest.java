@@ -80,7 +80,10 @@ class MetadataFeedTest {
         String principal = client.getPeer().principal();
         List<String> expected =
             describeTopics(image).stream()
-                .filter(name -> authorizer.isAllowed(principal, Operation.DESCRIBE, ResourceType.TOPIC, name))
+                .filter(
+                    name ->
+                        authorizer.isAllowed(
+                            principal, Operation.DESCRIBE, ResourceType.TOPIC, name))
                 .toList();
         assertThat(describeTopics(buildImage(client))).isEqualTo(expected);
       }

@@ -105,7 +105,8 @@ class AuthorizerTest {
         new MetadataDelta.SetVerifier(
             ScramVerifier.fromPassword(new ScramUser("a", "SCRAM-SHA-256"), "secret", 4096)));
     assertThat(
-            new MetadataFilter(authorizer, image, "User:admin").filterDelta(image.createSnapshot(), List.of()))
+            new MetadataFilter(authorizer, image, "User:admin")
+                .filterDelta(image.createSnapshot(), List.of()))
         .isEqualTo(new MetadataImage().createSnapshot());
   }
 
