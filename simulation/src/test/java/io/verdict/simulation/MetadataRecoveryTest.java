@@ -502,29 +502,34 @@ class MetadataRecoveryTest {
                 List.of("lost-order")));
   }
 
-  @Test
-  void deliversTheRecordsOfAnImportedBrokerWhoseCommitMarkerIsInAnotherPartition()
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversTheRecordsOfAnImportedBrokerWhoseCommitMarkerIsInAnotherPartition(boolean isDeferred)
       throws IOException {
-    Findings findings = importBrokerWithoutMarker(/* marksOtherPartition= */ true);
+    Findings findings = importBrokerWithoutMarker(/* marksOtherPartition= */ true, isDeferred);
 
     assertThat(countTopicRecords("other")).isEqualTo(2 * RECORD_COUNT + 1);
-    assertThat(countTopicRecords("__recovered-1")).isEqualTo(RECORD_COUNT + 1);
+    assertThat(countTopicRecords("__recovered-1"))
+        .isEqualTo((isDeferred ? 2 : 1) * RECORD_COUNT + 1);
     assertThat(findings.undeliveredBatches()).isEmpty();
   }
 
-  @Test
-  void listsTheRecordsOfAnImportedBrokerWhoseCommitTheEarlierRecoveryAborted() throws IOException {
-    Findings findings = importBrokerWithoutMarker(/* marksOtherPartition= */ false);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsTheRecordsOfAnImportedBrokerWhoseCommitTheEarlierRecoveryAborted(boolean isDeferred)
+      throws IOException {
+    Findings findings = importBrokerWithoutMarker(/* marksOtherPartition= */ false, isDeferred);
 
     assertThat(countTopicRecords("other")).isEqualTo(2 * RECORD_COUNT);
-    assertThat(countTopicRecords("__recovered-1")).isEqualTo(RECORD_COUNT);
+    assertThat(countTopicRecords("__recovered-1")).isEqualTo((isDeferred ? 2 : 1) * RECORD_COUNT);
     assertThat(findings.undeliveredBatches())
         .flatExtracting(Findings.UndeliveredBatch::recordKeys)
         .containsExactly("lost-order");
   }
 
   /** A recovery loses a commit to two brokers, and excludes one, which lacks the marker. */
-  private Findings importBrokerWithoutMarker(boolean marksOtherPartition) throws IOException {
+  private Findings importBrokerWithoutMarker(boolean marksOtherPartition, boolean isDeferred)
+      throws IOException {
     SimulatedNode broker = scenario.cluster.getHosts(createTopicWithRecords("single", 1)).get(0);
     SimulatedNode otherBroker =
         scenario.cluster.getHosts(createTopicWithRecords("other", 1)).get(0);
@@ -535,6 +540,17 @@ class MetadataRecoveryTest {
     Transaction transaction = producer.beginTransaction();
     producer.sendRecord(transaction, new ProducerRecord<>("single", 0, "lost-order", "order"));
     producer.sendRecord(transaction, new ProducerRecord<>("other", 0, "lost-other", "order"));
+    if (isDeferred) {
+      waitFor(producer.flushTransactionAsync(transaction));
+      commitRecords("single");
+      scenario.runFor(Duration.ofSeconds(1));
+      assertThat(countTopicRecords("single")).isEqualTo(2 * RECORD_COUNT);
+      // The commit waits for the offsets of a deferred batch, so markers would precede its answer.
+      broker.losePower();
+      if (!marksOtherPartition) {
+        otherBroker.losePower();
+      }
+    }
     assertThat(waitFor(producer.commitTransactionAsync(transaction))).isInstanceOf(Committed.class);
     broker.losePower();
     if (marksOtherPartition) {

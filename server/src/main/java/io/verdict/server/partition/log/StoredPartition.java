@@ -3,6 +3,7 @@ package io.verdict.server.partition.log;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
+import com.google.common.primitives.Longs;
 import io.verdict.protocol.codec.TaggedField;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.raft.ProvenPrefix.StoppedReplica;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +24,21 @@ import org.jspecify.annotations.Nullable;
  *     writes
  * @param deferredIds the transactions with a batch that has no offsets at the end of the log
  * @param openIds the other transactions that have no marker at the end of the log
+ * @param deferredOffsets the base offsets of the writes that hold the batches without offsets
+ * @param nextOffset {@code endOffset}, or the end of a gap that follows it
  */
 public record StoredPartition(
     long endOffset,
     CompactedCopy.@Nullable MissingOffset missingOffset,
     List<TransactionId> unmarkedIds,
     @TaggedField(0) List<TransactionId> deferredIds,
-    @TaggedField(1) List<TransactionId> openIds) {
+    @TaggedField(1) List<TransactionId> openIds,
+    @TaggedField(2) List<Long> deferredOffsets,
+    @TaggedField(3) long nextOffset) {
+
+  public List<TransactionId> listUndecidedIds() {
+    return Stream.concat(openIds.stream(), deferredIds.stream()).toList();
+  }
 
   /** Replays {@code replica}, whose retained entries follow {@code baseSnapshot}. */
   public static StoredPartition readPartition(StoppedReplica replica, Snapshot baseSnapshot) {
@@ -61,20 +71,25 @@ public record StoredPartition(
         PartitionSnapshot.decodeSnapshot(SnapshotContent.decode(baseSnapshot).state())
             .base()
             .nextOffset();
-    Map<Boolean, List<TransactionId>> undecidedIds = groupUndecidedIdsByDeferral(replica);
+    PartitionReplayer replayer = new PartitionReplayer(snapshot);
+    replica.visitCommands((payload, index) -> replayer.applyEntry(replica.getTerm(index), payload));
+    PartitionState state = replayer.getState();
+    Map<Boolean, List<TransactionId>> undecidedIds = groupUndecidedIdsByDeferral(state);
     return new StoredPartition(
         endOffset[0],
         copy.findMissingOffset(baseSnapshot.index(), firstWriteOffset),
         List.copyOf(unmarkedIds),
         requireNonNull(undecidedIds.get(true)),
-        requireNonNull(undecidedIds.get(false)));
+        requireNonNull(undecidedIds.get(false)),
+        Streams.stream(state.getUndecidedTransactions())
+            .flatMap(transaction -> Longs.asList(transaction.getDeferredOffsets()).stream())
+            .toList(),
+        state.getNextOffset());
   }
 
   private static Map<Boolean, List<TransactionId>> groupUndecidedIdsByDeferral(
-      StoppedReplica replica) {
-    PartitionReplayer replayer = new PartitionReplayer(replica.readSnapshotState());
-    replica.visitCommands((payload, index) -> replayer.applyEntry(replica.getTerm(index), payload));
-    return Streams.stream(replayer.state.getUndecidedTransactions())
+      PartitionState state) {
+    return Streams.stream(state.getUndecidedTransactions())
         .collect(
             Collectors.partitioningBy(
                 PartitionTransaction::isDeferred,

@@ -53,8 +53,9 @@ public final class NodeInspector {
     List<ReplicaSummary> replicas = new ArrayList<>();
     OutcomeSearch search = new OutcomeSearch(searchedIds);
     for (OfflineLogReader.LogSummary log : reader.getLogs()) {
-      replicas.add(inspector.summarizeReplica(log.groupId()));
-      search.searchLog(reader, log.groupId(), inspector.defects::add);
+      ReplicaSummary replica = inspector.summarizeReplica(log.groupId());
+      replicas.add(replica);
+      search.searchLog(reader, replica, inspector.defects::add);
     }
     RestoreMarker marker = RestoreMarker.FILE.readOptionalRecord(disk);
     return new NodeSummary(

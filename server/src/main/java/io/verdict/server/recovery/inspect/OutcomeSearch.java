@@ -28,22 +28,26 @@ final class OutcomeSearch {
   private final List<PartitionEntries.Marker> markers = new ArrayList<>();
   private final List<FoundOutcomes.LoggedDecision> decisions = new ArrayList<>();
   private final List<FoundOutcomes.Batch> batches = new ArrayList<>();
+  private final List<FoundOutcomes.DeferredWrite> deferredWrites = new ArrayList<>();
 
   OutcomeSearch(List<TransactionId> ids) {
     this.ids = new LinkedHashSet<>(ids);
   }
 
   /** Continues after corrupt entries, and passes their descriptions to {@code onDefect}. */
-  void searchLog(OfflineLogReader reader, int groupId, Consumer<String> onDefect)
+  void searchLog(OfflineLogReader reader, ReplicaSummary replica, Consumer<String> onDefect)
       throws IOException {
+    int groupId = replica.groupId();
     if (ids.isEmpty() || groupId == GroupIds.METADATA) {
       return;
     }
+    Set<Long> deferredOffsets =
+        replica.partition() == null ? Set.of() : Set.copyOf(replica.partition().deferredOffsets());
     reader.readIntactEntries(
         groupId,
         (index, entry) -> {
           if (entry.type() == LogEntry.Type.COMMAND && GroupIds.isPartition(groupId)) {
-            examinePartitionEntry(groupId, entry.payload());
+            examinePartitionEntry(groupId, deferredOffsets, entry.payload());
           } else if (entry.type() == LogEntry.Type.COMMAND) {
             examineShardEntry(index, entry);
           }
@@ -53,7 +57,7 @@ final class OutcomeSearch {
   }
 
   FoundOutcomes getResult() {
-    return new FoundOutcomes(List.copyOf(ids), markers, decisions, batches);
+    return new FoundOutcomes(List.copyOf(ids), markers, decisions, batches, deferredWrites);
   }
 
   private void examineShardEntry(long index, LogEntry entry) {
@@ -65,13 +69,16 @@ final class OutcomeSearch {
     }
   }
 
-  private void examinePartitionEntry(int groupId, byte[] payload) {
+  private void examinePartitionEntry(int groupId, Set<Long> deferredOffsets, byte[] payload) {
     for (Object item : PartitionEntries.decodeCommand(payload)) {
       if (item instanceof PartitionEntries.Marker marker && ids.contains(marker.transactionId())) {
         markers.add(marker);
       } else if (item instanceof PartitionEntries.Write write
           && ids.contains(write.transactionId())) {
         WriteEntry entry = new WriteEntry(payload);
+        if (deferredOffsets.contains(write.baseOffset())) {
+          deferredWrites.add(new FoundOutcomes.DeferredWrite(groupId, payload));
+        }
         if (entry.getKind() != WriteKind.MOVED) {
           batches.add(
               new FoundOutcomes.Batch(

@@ -92,7 +92,7 @@ public final class InspectedCluster {
     for (NodeSummary node : importedNodes.values()) {
       for (ReplicaSummary replica : node.replicas()) {
         if (replica.partition() != null) {
-          ids.addAll(replica.partition().openIds());
+          ids.addAll(replica.partition().listUndecidedIds());
         }
       }
     }

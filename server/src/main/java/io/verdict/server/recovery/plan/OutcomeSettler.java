@@ -9,6 +9,8 @@ import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.StoredShard.TailCommit;
 import io.verdict.server.coordinator.format.StateRecord.SettleTransactions;
 import io.verdict.server.partition.log.PartitionEntries;
+import io.verdict.server.partition.log.StoredPartition;
+import io.verdict.server.partition.log.WriteEntry;
 import io.verdict.server.recovery.inspect.FoundOutcomes;
 import io.verdict.server.recovery.inspect.NodeSummary;
 import io.verdict.server.recovery.inspect.ReplicaSummary;
@@ -111,19 +113,30 @@ public record OutcomeSettler(List<NodeSummary> nodes, Map<Integer, LostShard> sh
   }
 
   /**
-   * Returns an imported replica's open transactions that have a commit marker on some node. The
-   * earlier recovery may have lost their commits, so the shards cannot settle them.
+   * Returns an imported replica's undecided transactions that have a commit marker on some node.
+   * The earlier recovery may have lost their commits, so the shards cannot settle them. Deferred
+   * ones count only if all deferred writes are readable.
    */
-  List<TransactionId> listCommittedIds(ReplicaSummary replica) {
+  List<TransactionId> listCommittedIds(NodeSummary importedNode, ReplicaSummary replica) {
     Set<TransactionId> markedIds = listMarkedIds(PartitionEntries.Marker::committed);
-    return requireNonNull(replica.partition()).openIds().stream()
-        .filter(markedIds::contains)
+    StoredPartition partition = requireNonNull(replica.partition());
+    boolean hasAllWrites =
+        listDeferredWrites(importedNode, replica).size() == partition.deferredOffsets().size();
+    List<TransactionId> ids = hasAllWrites ? partition.listUndecidedIds() : partition.openIds();
+    return ids.stream().filter(markedIds::contains).toList();
+  }
+
+  /** Returns them in offset order. */
+  static List<WriteEntry> listDeferredWrites(NodeSummary node, ReplicaSummary replica) {
+    return node.outcomes().deferredWrites().stream()
+        .filter(write -> write.groupId() == replica.groupId())
+        .map(write -> new WriteEntry(write.payload()))
         .toList();
   }
 
   /**
-   * Returns the batches of an imported replica's other open transactions. An abort marker excludes
-   * none, because the earlier recovery has aborted the commits that it lost.
+   * Returns the batches of an imported replica's other undecided transactions. An abort marker
+   * excludes none, because the earlier recovery has aborted the commits that it lost.
    *
    * @param newGroupId the group as which {@code replica} continues
    */
@@ -133,8 +146,8 @@ public record OutcomeSettler(List<NodeSummary> nodes, Map<Integer, LostShard> sh
       int newGroupId,
       UUID clusterId,
       ClusterMetadata metadata) {
-    Set<TransactionId> ids = new HashSet<>(requireNonNull(replica.partition()).openIds());
-    listCommittedIds(replica).forEach(ids::remove);
+    Set<TransactionId> ids = new HashSet<>(requireNonNull(replica.partition()).listUndecidedIds());
+    listCommittedIds(importedNode, replica).forEach(ids::remove);
     return importedNode.outcomes().batches().stream()
         .filter(
             batch -> batch.groupId() == replica.groupId() && ids.contains(batch.transactionId()))

@@ -27,6 +27,7 @@ import io.verdict.server.controller.MetadataRestore;
 import io.verdict.server.identity.DirectoryIdentity;
 import io.verdict.server.partition.log.ControlEntry;
 import io.verdict.server.partition.log.OffsetGaps;
+import io.verdict.server.partition.log.WriteEntry;
 import io.verdict.server.raft.Member;
 import io.verdict.server.raft.Membership;
 import io.verdict.server.recovery.inspect.NodeSummary;
@@ -267,18 +268,36 @@ final class PartitionPlanner {
       importedReplicasByGroupId.put(groupId, replica);
       int epoch = Math.toIntExact(replica.currentTerm() + 1);
       int[] nodeIds = {replica.getNodeId()};
-      List<ControlEntry> entries = new ArrayList<>(listRecoveryEntries(replica));
-      List<TransactionId> committedIds = settler.listCommittedIds(replica);
-      if (!committedIds.isEmpty()) {
-        entries.add(new ControlEntry.Markers(committedIds, /* aborted= */ List.of()));
-      }
-      edits.moveReplica(replica, groupId, epoch, createEntries(topic, epoch, entries));
+      edits.moveReplica(
+          replica, groupId, epoch, createImportEntries(topic, epoch, replica, settler));
       changes.setReplicas(groupId, nodeIds, nodeIds, List.of());
       changes.setLeader(groupId, replica.getNodeId(), /* incarnationId= */ 0, epoch);
       unknownPartitions.add(
           new AffectedPartition(replica.groupId(), topic.name(), index, Ints.asList(nodeIds)));
     }
     draft.addChanges(changes.toChanges());
+  }
+
+  /** The new topic has had no reader, so a deferred batch cannot become a duplicate in it. */
+  private List<LogEntry> createImportEntries(
+      TopicMetadata topic, int epoch, ReplicaSummary replica, OutcomeSettler settler) {
+    NodeSummary node = cluster.getImportedNode(replica.getNodeId());
+    List<TransactionId> committedIds = settler.listCommittedIds(node, replica);
+    List<LogEntry> entries = new ArrayList<>();
+    long offset = requireNonNull(replica.partition()).nextOffset();
+    for (WriteEntry write : OutcomeSettler.listDeferredWrites(node, replica)) {
+      if (committedIds.contains(write.getTransactionId())) {
+        entries.add(LogEdits.createCommand(epoch, write.encodeCopy(offset, epoch)));
+        offset += write.getRecordCount();
+      }
+    }
+    List<ControlEntry> controlEntries =
+        new ArrayList<>(List.of(new ControlEntry.MarkRecovery(/* formerGroupId= */ 0)));
+    if (!committedIds.isEmpty()) {
+      controlEntries.add(new ControlEntry.Markers(committedIds, /* aborted= */ List.of()));
+    }
+    entries.addAll(createEntries(topic, epoch, controlEntries));
+    return entries;
   }
 
   /** The gap keeps a consumer with the offset of a lost record from skipping a new one. */

@@ -39,6 +39,7 @@ public record RecoveryPlan(
         for (LogEntry entry : edit.entries()) {
           if (GroupIds.isPartition(edit.groupId())
               && entry.type() == LogEntry.Type.COMMAND
+              && ControlEntry.isControlEntry(entry.payload())
               && ControlEntry.decodeEntry(entry.payload())
                   instanceof ControlEntry.Markers markers) {
             for (TransactionId id : markers.aborted()) {
