@@ -1,5 +1,7 @@
 package io.verdict.cli;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import org.opentest4j.MultipleFailuresError;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -81,7 +83,7 @@ class JdbcCommitterIT {
     // Without a unique index, only the XID keeps a duplicate's row out.
     database.runSql("CREATE TABLE orders (value text); CREATE TABLE carts (id text PRIMARY KEY)");
     database.runSql(
-        "CREATE ROLE tenant ROLE %s; GRANT ALL ON orders TO tenant"
+        "CREATE ROLE sibling; CREATE ROLE tenant ROLE %s; GRANT ALL ON orders TO tenant"
             .formatted(PostgresqlServer.APPLICATION_ROLE));
     String otherHandle = new MockVerdictProducer<>().beginTransaction().getHandle().toString();
     FOREIGN_IDS.addAll(
@@ -282,6 +284,28 @@ class JdbcCommitterIT {
     assertThat(tenants).containsExactly("acme", "acme");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "PostgreSQL neither lists nor removes a session's custom parameters",
+      withExceptions = MultipleFailuresError.class)
+  void leavesNoEmptyCustomParameterForTheNextCall() throws SQLException {
+    List<String> states = new ArrayList<>();
+    try (var committer = checkout.openDirectCommitter(checkout.dataSource)) {
+      for (int index = 0; index < 2; index++) {
+        committer.commitWork(
+            "parameter-" + index,
+            connection -> {
+              states.add(runSql(connection, "SELECT current_setting('shop.unit', true) IS NULL"));
+              runSql(connection, "SET LOCAL shop.unit = 'USD'");
+              return List.of();
+            });
+      }
+    }
+
+    assertThat(states).hasSize(2).startsWith("t");
+    assertAll(() -> assertThat(states).endsWith("t"));
+  }
+
   private static void checkConnectionStates(
       JdbcCommitter<String, String> committer, int expectedConnectionCount) throws SQLException {
     List<String> states = new ArrayList<>();
@@ -333,18 +357,20 @@ class JdbcCommitterIT {
             SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo("0A000"));
   }
 
-  @Test
-  void settlesOtherBranchesAndAlertsIfTheDatabaseRefusesSome() throws SQLException {
+  /** The application can assume the role tenant, but not the role sibling. */
+  @ParameterizedTest
+  @ValueSource(strings = {"tenant", "sibling"})
+  void settlesOtherBranchesAndAlertsIfTheDatabaseRefusesSome(String owner) throws SQLException {
     List<TransactionHandle> refusedHandles = new ArrayList<>();
     try {
       for (int index = 0; index < 24; index++) {
         boolean isRefused = index < 20;
-        var handle = (TransactionHandle) commitSql("abandoned-" + index, "SELECT 1").handle();
+        var handle = (TransactionHandle) commitSql(owner + "-abandoned-" + index, "SELECT 1").handle();
         String text = handle.toString();
         database.runSql(
             "BEGIN; SET ROLE %s; PREPARE TRANSACTION '%s'"
                 .formatted(
-                    isRefused ? "tenant" : PostgresqlServer.APPLICATION_ROLE,
+                    isRefused ? owner : PostgresqlServer.APPLICATION_ROLE,
                     formatXid(0x56524454, text.substring(5), text.substring(0, 5))));
         if (isRefused) {
           refusedHandles.add(handle);
@@ -363,6 +389,37 @@ class JdbcCommitterIT {
     } finally {
       settleAsSuperuser();
       checkout.alerts.clear();
+    }
+  }
+
+  @Test
+  void alertsAfterAReturnToAFormerPrimaryWithoutAnotherCall() throws Exception {
+    try (PostgresqlServer primary = PostgresqlServer.createServer();
+        var instance = openCheckout(primary.getUrl())) {
+      primary.runSql("CREATE TABLE carts (id text)");
+      commitSql(instance, "before-return", "INSERT INTO carts VALUES ('kept')");
+      Handle lostHandle;
+      try (PostgresqlServer standby = primary.createStandby()) {
+        primary.crashServer();
+        standby.startServer();
+        standby.promoteServer();
+        instance.dataSource.setUrl(standby.getUrl());
+        lostHandle = commitCartAfterAFailover(instance, "lost-at-return").handle();
+        await().atMost(TIMEOUT).until(() -> !instance.alerts.isEmpty());
+      } finally {
+        primary.startServer();
+      }
+
+      instance.dataSource.setUrl(primary.getUrl());
+
+      await().atMost(TIMEOUT).until(() -> !listBranchAlerts(instance).isEmpty());
+      await()
+          .during(Duration.ofSeconds(1))
+          .untilAsserted(
+              () ->
+                  assertThat(listBranchAlerts(instance))
+                      .<Handle>extracting(BranchAlert::handle)
+                      .containsExactly(lostHandle));
     }
   }
 
@@ -829,7 +886,7 @@ class JdbcCommitterIT {
   }
 
   private static void settleAsSuperuser() throws SQLException {
-    for (String id : database.runSql("SELECT gid FROM pg_prepared_xacts WHERE owner = 'tenant'")) {
+    for (String id : database.runSql("SELECT gid FROM pg_prepared_xacts WHERE owner IN ('tenant', 'sibling')")) {
       database.runSql("COMMIT PREPARED '%s'".formatted(id));
     }
   }

@@ -70,6 +70,7 @@ final class BranchResolver implements AutoCloseable {
             return daemon;
           });
   private @Nullable XaSession session;
+  private long connectNanos;
   private boolean hasScanFailed;
 
   BranchResolver(
@@ -103,6 +104,7 @@ final class BranchResolver implements AutoCloseable {
   private void runScan() {
     try {
       if (session == null) {
+        connectNanos = System.nanoTime();
         session = new XaSession(dataSource, alertHandler);
         PostgresqlSession postgresql = session.getPostgresql();
         if (postgresql == null || postgresql.getDatabaseId() == null) {
@@ -134,7 +136,7 @@ final class BranchResolver implements AutoCloseable {
     if (postgresql != null && databaseId != null) {
       Timeline timeline = postgresql.getTimeline();
       failoverDetector
-          .takeLostBranches(postgresql, timeline)
+          .takeLostBranches(postgresql, connectNanos, timeline)
           .forEach((handle, loss) -> getOrAddBranch(handle).loss = loss);
       failoverReporter.checkTimeline(databaseId, timeline);
     }

@@ -25,6 +25,7 @@ final class FailoverDetector {
   private static final class Branch {
     final TransactionHandle handle;
     final WalPosition position;
+    final long addedNanos = System.nanoTime();
 
     /** The latest timeline that is known to contain it. Only the resolver's thread changes it. */
     long timeline;
@@ -46,10 +47,16 @@ final class FailoverDetector {
     branches.addLast(new Branch(handle, position));
   }
 
-  /** Returns each lost branch once, with the cause for its alert. */
+  /**
+   * Returns each lost branch once, with the cause for its alert.
+   *
+   * @param connectNanos when the connection of {@code database} was requested
+   * @throws SQLException if a later call has reached a later timeline, so that the resolver must
+   *     reconnect. A new connection to an earlier timeline shows a return to a former primary
+   */
   Map<TransactionHandle, XAException> takeLostBranches(
-      PostgresqlSession database, Timeline timeline) throws SQLException {
-    List<Branch> unverified = listOtherTimelines(timeline.number());
+      PostgresqlSession database, long connectNanos, Timeline timeline) throws SQLException {
+    List<Branch> unverified = listOtherTimelines(timeline.number(), connectNanos);
     Map<TransactionHandle, XAException> losses = new LinkedHashMap<>();
     if (unverified.isEmpty()) {
       return losses;
@@ -58,7 +65,9 @@ final class FailoverDetector {
         database.selectAbortedIds(
             unverified.stream().map(branch -> branch.position.transactionId()).toList());
     for (Branch branch : unverified) {
-      if (branch.timeline + 1 != timeline.number() || timeline.startLsn().isEmpty()) {
+      if (branch.position.timeline() == timeline.number()) {
+        branch.timeline = timeline.number(); // The application has returned to its server.
+      } else if (branch.timeline + 1 != timeline.number() || timeline.startLsn().isEmpty()) {
         losses.put(branch.handle, createCause(XAException.XA_HEURHAZ, "may have lost", timeline));
       } else if (branch.position.lsn() > timeline.startLsn().getAsLong()
           || abortedIds.contains(branch.position.transactionId())) {
@@ -79,8 +88,9 @@ final class FailoverDetector {
     return losses;
   }
 
-  private synchronized List<Branch> listOtherTimelines(long timeline) throws SQLException {
-    if (!branches.isEmpty() && branches.getLast().timeline > timeline) {
+  private synchronized List<Branch> listOtherTimelines(long timeline, long connectNanos) throws SQLException {
+    Branch latest = branches.peekLast();
+    if (latest != null && latest.timeline > timeline && latest.addedNanos - connectNanos >= 0) {
       throw new SQLException("The resolver's connection leads to a former primary");
     }
     return branches.stream().filter(branch -> branch.timeline != timeline).toList();

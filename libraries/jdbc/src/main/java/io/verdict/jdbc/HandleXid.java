@@ -1,5 +1,7 @@
 package io.verdict.jdbc;
 
+import java.util.function.Supplier;
+import java.util.Base64;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.verdict.protocol.transaction.TransactionHandle;
@@ -18,14 +20,27 @@ record HandleXid(TransactionHandle handle) implements Xid {
 
   /** Returns nothing for the XID of another transaction manager. */
   static Optional<TransactionHandle> parseHandle(Xid xid) {
-    if (xid.getFormatId() != FORMAT_ID) {
-      return Optional.empty();
-    }
+    return xid.getFormatId() == FORMAT_ID
+        ? parseText(() -> joinParts(xid.getBranchQualifier(), xid.getGlobalTransactionId()))
+        : Optional.empty();
+  }
+
+  /** PostgreSQL's driver joins the format id, the global id and the qualifier, both in Base64. */
+  static Optional<TransactionHandle> parsePostgresqlId(String preparedId) {
+    String[] parts = preparedId.split("_", -1);
+    Base64.Decoder decoder = Base64.getDecoder();
+    return parts.length == 3 && parts[0].equals(Integer.toString(FORMAT_ID))
+        ? parseText(() -> joinParts(decoder.decode(parts[2]), decoder.decode(parts[1])))
+        : Optional.empty();
+  }
+
+  private static String joinParts(byte[] qualifier, byte[] globalId) {
+    return new String(qualifier, US_ASCII) + new String(globalId, US_ASCII);
+  }
+
+  private static Optional<TransactionHandle> parseText(Supplier<String> text) {
     try {
-      return Optional.of(
-          TransactionHandle.parse(
-              new String(xid.getBranchQualifier(), US_ASCII)
-                  + new String(xid.getGlobalTransactionId(), US_ASCII)));
+      return Optional.of(TransactionHandle.parse(text.get()));
     } catch (IllegalArgumentException otherFormat) {
       return Optional.empty();
     }

@@ -1,5 +1,7 @@
 package io.verdict.jdbc;
 
+import io.verdict.protocol.transaction.TransactionHandle;
+import java.util.ArrayList;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -109,6 +111,21 @@ final class PostgresqlSession {
           "The database cannot prepare the transaction: " + failure.getMessage(),
           failure.getSQLState(),
           failure);
+    }
+  }
+
+  /** The driver's {@code recover} omits the branches of other roles, which need an alert. */
+  List<TransactionHandle> listPreparedBranches() throws SQLException {
+    try (Connection connection = xaConnection.getConnection();
+        Statement statement = connection.createStatement()) {
+      List<TransactionHandle> handles = new ArrayList<>();
+      ResultSet rows =
+          statement.executeQuery(
+              "SELECT gid FROM pg_prepared_xacts WHERE database = current_database()");
+      while (rows.next()) {
+        HandleXid.parsePostgresqlId(rows.getString(1)).ifPresent(handles::add);
+      }
+      return handles;
     }
   }
 

@@ -142,6 +142,9 @@ final class XaSession implements AutoCloseable {
 
   /** Returns the prepared branches of this library, from all clusters. */
   List<TransactionHandle> listPreparedBranches() throws SQLException, XAException {
+    if (postgresql != null) {
+      return postgresql.listPreparedBranches();
+    }
     return Arrays.stream(getResource().recover(XAResource.TMSTARTRSCAN | XAResource.TMENDRSCAN))
         .flatMap(xid -> HandleXid.parseHandle(xid).stream())
         .toList();
