@@ -1,5 +1,7 @@
 package io.verdict.spring;
 
+import org.springframework.kafka.transaction.KafkaAwareTransactionManager;
+import org.springframework.kafka.core.KafkaTemplate;
 import static java.util.Objects.requireNonNull;
 
 import io.verdict.client.OutcomeProducer;
@@ -56,8 +58,11 @@ final class ListenerConfigurer
     } else if (bean instanceof OutcomeProducer<?, ?>) {
       hasNativeProducer = true;
       if (isContextStarted) {
+        awaitListenerSends(streamFactoryOwners());
         streamContainers().filter(MessageListenerContainer::isRunning).forEach(this::stopIfUnsafe);
       }
+    } else {
+      awaitListenerSends(Stream.of(bean));
     }
     return bean;
   }
@@ -66,6 +71,7 @@ final class ListenerConfigurer
   @Override
   public void start() {
     isContextStarted = true;
+    awaitListenerSends(streamFactoryOwners());
     streamContainers().forEach(this::configureContainer);
   }
 
@@ -114,7 +120,7 @@ final class ListenerConfigurer
                   "with group.protocol=consumer it can get the records of lost partitions. Call"
                       + " VerdictErrorHandler.installHandler after you set its rebalance listener"));
     }
-    if (defect.isPresent() && hasVerdictProducer()) {
+    if (defect.isPresent() && hasVerdictProducer(container)) {
       ExternalFailures.stopContainer(container, defect.get(), /* cause= */ null);
     }
   }
@@ -128,7 +134,7 @@ final class ListenerConfigurer
       // The application has yet to configure the container.
       VerdictErrorHandler.installRollbackHandler(container);
     } else if (ListenerForms.findDefect(container).isEmpty()
-        || (isContextStarted && hasVerdictProducer())) {
+        || (isContextStarted && hasVerdictProducer(container))) {
       VerdictErrorHandler.installHandler(container);
     }
   }
@@ -146,12 +152,38 @@ final class ListenerConfigurer
         listSingletons(MessageListenerContainer.class).stream());
   }
 
-  private boolean hasVerdictProducer() {
+  private boolean hasVerdictProducer(MessageListenerContainer container) {
     return hasNativeProducer
-        || listSingletons(ProducerFactory.class).stream()
-            .anyMatch(
-                factory ->
-                    factory instanceof VerdictProducerFactory && factory.transactionCapable());
+        || Stream.concat(
+                streamFactoryOwners(),
+                Stream.ofNullable(ListenerForms.getTransactionManager(container)))
+            .flatMap(ListenerConfigurer::findVerdictFactory)
+            .anyMatch(VerdictProducerFactory::transactionCapable);
+  }
+
+  /** A factory that is no bean may belong to a template or a transaction manager. */
+  private Stream<Object> streamFactoryOwners() {
+    return Stream.of(ProducerFactory.class, KafkaTemplate.class, KafkaAwareTransactionManager.class)
+        .flatMap(type -> listSingletons(type).stream());
+  }
+
+  private static Stream<VerdictProducerFactory<?, ?>> findVerdictFactory(Object owner) {
+    if (owner instanceof KafkaTemplate<?, ?> template) {
+      return findVerdictFactory(template.getProducerFactory());
+    } else if (owner instanceof KafkaAwareTransactionManager<?, ?> manager) {
+      return findVerdictFactory(manager.getProducerFactory());
+    }
+    return owner instanceof VerdictProducerFactory<?, ?> factory
+        ? Stream.of(factory)
+        : Stream.empty();
+  }
+
+  private void awaitListenerSends(Stream<Object> owners) {
+    if (hasNativeProducer) {
+      owners
+          .flatMap(ListenerConfigurer::findVerdictFactory)
+          .forEach(VerdictProducerFactory::awaitListenerSends);
+    }
   }
 
   private <T> Collection<T> listSingletons(Class<T> type) {

@@ -91,7 +91,7 @@ final class ListenerForms {
       defect =
           "it is a batch listener in a container without transactions. Give the container a"
               + " KafkaTransactionManager, or use a record listener";
-    } else if (isBatchListener && container.getCommonErrorHandler() != null) {
+    } else if (isBatchListener && VerdictErrorHandler.findApplicationHandler(container) != null) {
       // A handler repeats the batch in one transaction, or commits offsets through the consumer.
       defect =
           "it is a batch listener with a CommonErrorHandler. Remove the handler and recover with an"

@@ -1,5 +1,6 @@
 package io.verdict.spring;
 
+import java.util.function.BooleanSupplier;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.aopalliance.intercept.MethodInterceptor;
@@ -18,6 +19,12 @@ import org.springframework.kafka.support.KafkaUtils;
 final class ListenerSendInterceptor implements MethodInterceptor {
   private static final ThreadLocal<@Nullable Throwable> LATEST_FAILURE = new ThreadLocal<>();
 
+  private final BooleanSupplier isEnabled;
+
+  private ListenerSendInterceptor(BooleanSupplier isEnabled) {
+    this.isEnabled = isEnabled;
+  }
+
   /** Returns and clears the cause of the thread's latest failed send. */
   static @Nullable Throwable takeLatestFailure() {
     Throwable failure = LATEST_FAILURE.get();
@@ -26,8 +33,8 @@ final class ListenerSendInterceptor implements MethodInterceptor {
   }
 
   @SuppressWarnings("unchecked") // The proxy has the target's type arguments.
-  static <K, V> Producer<K, V> wrapProducer(Producer<K, V> target) {
-    ProxyFactory factory = new ProxyFactory(Producer.class, new ListenerSendInterceptor());
+  static <K, V> Producer<K, V> wrapProducer(Producer<K, V> target, BooleanSupplier isEnabled) {
+    ProxyFactory factory = new ProxyFactory(Producer.class, new ListenerSendInterceptor(isEnabled));
     factory.setTarget(target);
     return (Producer<K, V>) factory.getProxy(Producer.class.getClassLoader());
   }
@@ -36,7 +43,7 @@ final class ListenerSendInterceptor implements MethodInterceptor {
   public @Nullable Object invoke(MethodInvocation invocation) throws Throwable {
     Object result = invocation.proceed();
     // Only send returns a future, and only a container with a group id commits offsets.
-    if (result instanceof Future<?> send && KafkaUtils.getConsumerGroupId() != null) {
+    if (result instanceof Future<?> send && KafkaUtils.getConsumerGroupId() != null && isEnabled.getAsBoolean()) {
       boolean hasFailed = !awaitSuccess(send);
       LatestSend.setCurrent(
           new LatestSend(hasFailed || LatestSend.getCurrent().hasUncommittedOutput(), () -> null));

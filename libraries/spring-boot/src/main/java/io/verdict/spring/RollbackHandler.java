@@ -49,17 +49,14 @@ final class RollbackHandler<K, V> implements AfterRollbackProcessor<K, V>, Deliv
       Exception exception,
       boolean recoverable,
       EOSMode eosMode) {
-    Exception failure =
-        exception instanceof VerdictErrorHandler.RollbackRequest request
-            ? request.failure
-            : exception;
+    Exception failure = VerdictErrorHandler.RollbackRequest.unwrapFailure(exception);
     runRecovery(
         records,
         consumer,
         failure,
         () -> {
-          if (!(owner.getCommonErrorHandler() instanceof VerdictErrorHandler handler)
-              || !runErrorHandler(handler.delegate, records, consumer, failure)) {
+          CommonErrorHandler handler = VerdictErrorHandler.findApplicationHandler(owner);
+          if (handler == null || !runErrorHandler(handler, records, consumer, failure)) {
             runProcessor(
                 () ->
                     processor.process(records, consumer, container, failure, recoverable, eosMode));
@@ -74,9 +71,10 @@ final class RollbackHandler<K, V> implements AfterRollbackProcessor<K, V>, Deliv
       List<ConsumerRecord<K, V>> recordList,
       Consumer<K, V> consumer,
       MessageListenerContainer container,
-      Exception failure,
+      Exception exception,
       boolean recoverable,
       EOSMode eosMode) {
+    Exception failure = VerdictErrorHandler.RollbackRequest.unwrapFailure(exception);
     List<ConsumerRecord<K, V>> allRecords = RecordLists.copyRecords(records);
     runRecovery(
         allRecords,

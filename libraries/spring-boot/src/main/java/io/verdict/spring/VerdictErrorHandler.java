@@ -1,5 +1,8 @@
 package io.verdict.spring;
 
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.springframework.core.log.LogAccessor;
+import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.List;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -18,7 +21,17 @@ import org.springframework.kafka.support.TopicPartitionOffset;
  * or recover a record because of an outage, a missing topic or a missing permission.
  */
 public final class VerdictErrorHandler implements CommonErrorHandler {
-  final CommonErrorHandler delegate;
+  private static final LogAccessor LOGGER = new LogAccessor(VerdictErrorHandler.class);
+
+  /** Stands for a transactional container's missing handler. It gets no record's failure. */
+  private static final CommonErrorHandler NO_HANDLER = new CommonErrorHandler() {
+    @Override
+    public void handleOtherException(Exception failure, Consumer<?, ?> consumer, MessageListenerContainer container, boolean batchListener) {
+      LOGGER.error(failure, "The consumer has failed");
+    }
+  };
+
+  private final CommonErrorHandler delegate;
   private final MessageListenerContainer owner;
 
   private VerdictErrorHandler(CommonErrorHandler delegate, MessageListenerContainer owner) {
@@ -40,17 +53,32 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
               throw new IllegalStateException(defect);
             });
     installRollbackHandler(container);
-    CommonErrorHandler handler = container.getCommonErrorHandler();
+    CommonErrorHandler handler = findApplicationHandler(container);
     if (handler == null && !ListenerForms.isTransactional(container)) {
       handler = new DefaultErrorHandler(ExternalFailures.createStoppingRecoverer(container));
     }
-    if (handler != null && !(handler instanceof VerdictErrorHandler)) {
+    if (handler != null) {
       container.setCommonErrorHandler(new VerdictErrorHandler(handler, container));
     }
   }
 
+  /** Returns the handler of {@code container}'s failed records, without this class's wrapper. */
+  static @Nullable CommonErrorHandler findApplicationHandler(
+      AbstractMessageListenerContainer<?, ?> container) {
+    CommonErrorHandler handler = container.getCommonErrorHandler();
+    if (handler instanceof VerdictErrorHandler wrapper) {
+      return wrapper.delegate == NO_HANDLER ? null : wrapper.delegate;
+    }
+    return handler;
+  }
+
   static <K, V> void installRollbackHandler(AbstractMessageListenerContainer<K, V> container) {
     LostPartitionPauser.installPauser(container.getContainerProperties());
+    PollGuard.installGuard(container);
+    if (container.getCommonErrorHandler() == null && ListenerForms.isTransactional(container)) {
+      // Only an error handler learns of a failure outside the listener.
+      container.setCommonErrorHandler(new VerdictErrorHandler(NO_HANDLER, container));
+    }
     if (container.getAfterRollbackProcessor() instanceof UnsetRollbackProcessor) {
       container.setAfterRollbackProcessor(
           new DefaultAfterRollbackProcessor<>(ExternalFailures.createStoppingRecoverer(container)));
@@ -65,7 +93,7 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
   static boolean isInstalled(AbstractMessageListenerContainer<?, ?> container) {
     CommonErrorHandler handler = container.getCommonErrorHandler();
     if (!ListenerForms.isTransactional(container)) {
-      return handler instanceof VerdictErrorHandler;
+      return handler instanceof VerdictErrorHandler && findApplicationHandler(container) != null;
     }
     Object processor = container.getAfterRollbackProcessor();
     return processor instanceof RollbackHandler
@@ -119,7 +147,19 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
       Consumer<?, ?> consumer,
       MessageListenerContainer container,
       boolean batchListener) {
+    PollGuard.stopIfRecordsMayBeDropped(failure, consumer, container);
     delegate.handleOtherException(failure, consumer, container, batchListener);
+  }
+
+  /** A batch listener has transactions, and no handler of the application. */
+  @Override
+  public void handleBatch(
+      Exception failure,
+      ConsumerRecords<?, ?> records,
+      Consumer<?, ?> consumer,
+      MessageListenerContainer container,
+      Runnable invokeListener) {
+    throw new RollbackRequest(failure);
   }
 
   /** The container ignores an exception of {@link #handleOne}, and would commit. */
@@ -163,11 +203,15 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
   static final class RollbackRequest extends KafkaException {
     private static final long serialVersionUID = 1;
 
-    final Exception failure;
+    private final Exception failure;
 
     RollbackRequest(Exception failure) {
       super("The listener failed", Level.DEBUG, failure);
       this.failure = failure;
+    }
+
+    static Exception unwrapFailure(Exception exception) {
+      return exception instanceof RollbackRequest request ? request.failure : exception;
     }
   }
 }

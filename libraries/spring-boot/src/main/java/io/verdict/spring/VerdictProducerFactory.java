@@ -1,5 +1,6 @@
 package io.verdict.spring;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.Map;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.serialization.Serializer;
@@ -11,6 +12,9 @@ import org.springframework.util.ReflectionUtils;
 
 /** A producer factory whose transactional producers are native. The others remain Kafka's. */
 public class VerdictProducerFactory<K, V> extends DefaultKafkaProducerFactory<K, V> {
+  /** Is shared with copies, and may be set after they and their producers have been created. */
+  private AtomicBoolean awaitsListenerSends = new AtomicBoolean();
+
   public VerdictProducerFactory(Map<String, Object> properties) {
     super(properties);
   }
@@ -39,14 +43,22 @@ public class VerdictProducerFactory<K, V> extends DefaultKafkaProducerFactory<K,
 
   @Override
   public ProducerFactory<K, V> copyWithConfigurationOverride(Map<String, Object> overrides) {
-    return replaceFactory(super.copyWithConfigurationOverride(overrides));
+    VerdictProducerFactory<K, V> copy = replaceFactory(super.copyWithConfigurationOverride(overrides));
+    copy.awaitsListenerSends = awaitsListenerSends;
+    return copy;
+  }
+
+  /** Makes listeners wait for their sends, as they always do if this factory is transactional. */
+  void awaitListenerSends() {
+    awaitsListenerSends.set(true);
   }
 
   @Override
   protected Producer<K, V> createRawProducer(Map<String, Object> properties) {
     if (properties.get("transactional.id") == null) {
-      Producer<K, V> producer = super.createRawProducer(properties);
-      return transactionCapable() ? ListenerSendInterceptor.wrapProducer(producer) : producer;
+      return ListenerSendInterceptor.wrapProducer(
+          super.createRawProducer(properties),
+          () -> transactionCapable() || awaitsListenerSends.get());
     }
     Producer<K, V> producer =
         new SpringProducer<>(properties, getKeySerializer(), getValueSerializer());

@@ -56,6 +56,11 @@ final class ListenerFixture implements AutoCloseable {
   Supplier<@Nullable RuntimeException> beginFailure = () -> null;
   Supplier<@Nullable RuntimeException> commitFailure = () -> null;
 
+  Supplier<@Nullable RuntimeException> positionFailure = () -> null;
+
+  /** Is thrown after the poll has advanced the position. */
+  Supplier<@Nullable RuntimeException> pollFailure = () -> null;
+
   /** Whether the first poll reports the partition as lost, and then returns its records. */
   volatile boolean losesPartition;
 
@@ -74,6 +79,7 @@ final class ListenerFixture implements AutoCloseable {
   final KafkaTransactionManager<Object, Object> transactionManager =
       new KafkaTransactionManager<>(producers);
   private final CountDownLatch inputEnd = new CountDownLatch(1);
+  private final CountDownLatch consumerStop = new CountDownLatch(1);
 
   @EnableKafka
   static class KafkaConfiguration {}
@@ -106,6 +112,7 @@ final class ListenerFixture implements AutoCloseable {
         (ApplicationListener<?>)
             event -> {
               if (event instanceof ConsumerStoppedEvent) {
+                consumerStop.countDown();
                 inputEnd.countDown();
               }
             });
@@ -115,6 +122,10 @@ final class ListenerFixture implements AutoCloseable {
   /** Waits until a poll of {@link #TOPIC} returns nothing, or a consumer has stopped. */
   void waitForInputEnd() throws InterruptedException {
     assertThat(inputEnd.await(1, TimeUnit.MINUTES)).as("End after %s", outputValues).isTrue();
+  }
+
+  void waitForConsumerStop() throws InterruptedException {
+    assertThat(consumerStop.await(1, TimeUnit.MINUTES)).isTrue();
   }
 
   MessageListenerContainer getContainer() {
@@ -157,6 +168,20 @@ final class ListenerFixture implements AutoCloseable {
     TopicPartition partition = new TopicPartition(TOPIC, 0);
     return new MockConsumer<>("earliest") {
       private Runnable reportLoss = () -> {};
+      private Runnable reportRevocation = () -> {};
+
+      @Override
+      public synchronized long position(TopicPartition requested) {
+        long position = super.position(requested);
+        throwFailure(position > 0 ? positionFailure.get() : null);
+        return position;
+      }
+
+      @Override
+      public synchronized void unsubscribe() {
+        reportRevocation.run();
+        super.unsubscribe();
+      }
 
       @Override
       public void subscribe(Collection<String> topics, ConsumerRebalanceListener listener) {
@@ -165,6 +190,7 @@ final class ListenerFixture implements AutoCloseable {
           seek(partition, 0);
           listener.onPartitionsAssigned(List.of(partition));
           reportLoss = () -> listener.onPartitionsLost(List.of(partition));
+          reportRevocation = () -> listener.onPartitionsRevoked(List.of(partition));
         }
       }
 
@@ -184,6 +210,7 @@ final class ListenerFixture implements AutoCloseable {
           reportLoss.run();
         }
         ConsumerRecords<Object, Object> records = super.poll(timeout);
+        throwFailure(pollFailure.get());
         if (records.isEmpty() && hasInput) {
           inputEnd.countDown();
         }

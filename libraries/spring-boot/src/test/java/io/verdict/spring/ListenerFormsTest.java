@@ -1,5 +1,7 @@
 package io.verdict.spring;
 
+import org.springframework.kafka.transaction.KafkaTransactionManager;
+import org.springframework.kafka.core.KafkaTemplate;
 import static io.verdict.spring.ListenerFixture.LISTENER_ID;
 import static io.verdict.spring.ListenerFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -247,6 +249,23 @@ class ListenerFormsTest {
     fixture.startContext();
     fixture.waitForInputEnd();
     assertThat(fixture.consumerCommitOffsets).containsExactly(3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAnUnsafeFormIfTheProducerFactoryIsNoBean(boolean isOfContainer) {
+    fixture.producerProperties.clear();
+    if (isOfContainer) {
+      fixture
+          .factory
+          .getContainerProperties()
+          .setKafkaAwareTransactionManager(new KafkaTransactionManager<>(fixture.verdictProducers));
+    } else {
+      fixture.context.registerBean(
+          "chargeTemplate", KafkaTemplate.class, () -> new KafkaTemplate<>(fixture.verdictProducers));
+    }
+    fixture.context.register(ReplyListener.class);
+    assertThatThrownBy(fixture::startContext).rootCause().hasMessageContaining("returns");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.verdict.spring;
 
+import io.verdict.client.MockVerdictProducer;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.spring.ListenerErrorHandlerTest.RecordListener;
@@ -60,18 +62,22 @@ class ListenerSendInterceptorTest {
     assertThat(writtenValues).containsExactly("order-0", "order-1", "order-2");
   }
 
+  @Test
+  void skipsNoRecordBesideANativeProducerWithoutTransactions() throws InterruptedException {
+    fixture.producerProperties.clear();
+    fixture.context.registerBean(MockVerdictProducer.class);
+
+    runListener(new TimeoutException("delivery.timeout.ms has elapsed"));
+
+    assertThat(writtenValues).containsExactly("order-0", "order-1", "order-2");
+  }
+
   private void runListener(RuntimeException failure) throws InterruptedException {
+    Map<String, Object> properties = new HashMap<>(fixture.producerProperties);
+    properties.put("bootstrap.servers", "127.0.0.1:" + idleServer.getLocalPort());
+    properties.put("enable.idempotence", false);
     var producers =
-        new VerdictProducerFactory<>(
-            Map.of(
-                "bootstrap.servers",
-                "127.0.0.1:" + idleServer.getLocalPort(),
-                "enable.idempotence",
-                false,
-                "transactional.id",
-                "checkout-"),
-            new StringSerializer(),
-            new StringSerializer());
+        new VerdictProducerFactory<>(properties, new StringSerializer(), new StringSerializer());
     producers.addPostProcessor(
         unusedProducer -> {
           unusedProducer.close(Duration.ZERO);
@@ -79,6 +85,7 @@ class ListenerSendInterceptorTest {
         });
     KafkaTemplate<String, String> template = new KafkaTemplate<>(producers);
     template.setAllowNonTransactional(true);
+    fixture.context.registerBean("chargeTemplate", KafkaTemplate.class, () -> template);
     fixture.context.registerBean(
         RecordListener.class,
         () ->

@@ -1,0 +1,103 @@
+package io.verdict.spring;
+
+import org.jspecify.annotations.Nullable;
+import static io.verdict.spring.ListenerFixture.LISTENER_ID;
+import static io.verdict.spring.ListenerFixture.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
+import org.springframework.kafka.annotation.KafkaListener;
+
+/** An exception outside the listener stops the container if it may have dropped polled records. */
+class PollGuardTest {
+  private final ListenerFixture fixture = new ListenerFixture();
+
+  static class OrderListener {
+    @KafkaListener(id = LISTENER_ID, topics = TOPIC)
+    void processOrder(String order) {}
+  }
+
+  static class BatchListener {
+    @KafkaListener(id = LISTENER_ID, topics = TOPIC, batch = "true")
+    void processOrders(List<String> orders) {}
+  }
+
+  @AfterEach
+  void closeFixture() {
+    fixture.close();
+  }
+
+  @ParameterizedTest(name = "fixesOffsets={0}")
+  @ValueSource(booleans = {false, true})
+  void stopsAtTheRecordOfAFailedInterceptor(boolean fixesOffsets) throws InterruptedException {
+    fixture.enableTransactions();
+    fixture.factory.getContainerProperties().setFixTxOffsets(fixesOffsets);
+    fixture.factory.setRecordInterceptor(
+        (record, consumer) -> {
+          if (record.offset() == 1) {
+            throw new TimeoutException("The interceptor's own send has failed");
+          }
+          return record;
+        });
+
+    runListener(OrderListener.class);
+
+    assertThat(fixture.getContainer().isRunning()).isFalse();
+    fixture.waitForConsumerStop();
+    assertThat(fixture.transactionOffsets).containsOnly(1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {OrderListener.class, BatchListener.class})
+  void stopsIfAPollFailsWithAnExceptionOfTheApplication(Class<?> listenerClass)
+      throws InterruptedException {
+    fixture.enableTransactions();
+    fixture.pollFailure = failOnce(new IllegalStateException("The deserializer has failed"));
+
+    runListener(listenerClass);
+
+    assertThat(fixture.getContainer().isRunning()).isFalse();
+    assertThat(fixture.transactionOffsets).isEmpty();
+  }
+
+  @Test
+  void continuesIfAPollTimesOut() throws InterruptedException {
+    fixture.enableTransactions();
+    fixture.pollFailure = failOnce(new TimeoutException("No position is known"));
+
+    runListener(OrderListener.class);
+
+    assertThat(fixture.getContainer().isRunning()).isTrue();
+  }
+
+  /** Whether it stops or rewinds depends on the release of Spring Kafka. */
+  @Test
+  void dropsNoPollIfAPositionTimesOutAfterIt() throws InterruptedException {
+    fixture.enableTransactions();
+    fixture.factory.getContainerProperties().setFixTxOffsets(true);
+    fixture.positionFailure = failOnce(new TimeoutException("The partition is offline"));
+
+    runListener(OrderListener.class);
+
+    assertThat(fixture.transactionOffsets)
+        .isEqualTo(fixture.getContainer().isRunning() ? List.of(1L, 2L, 3L) : List.of());
+  }
+
+  private static Supplier<@Nullable RuntimeException> failOnce(RuntimeException failure) {
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    return () -> hasFailed.getAndSet(true) ? null : failure;
+  }
+
+  private void runListener(Class<?> listenerClass) throws InterruptedException {
+    fixture.context.register(listenerClass);
+    fixture.startContext();
+    fixture.waitForInputEnd();
+  }
+}
