@@ -1,13 +1,12 @@
 package io.verdict.cli;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
-import org.opentest4j.MultipleFailuresError;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.fail;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.verdict.cli.JdbcCheckout.Step;
@@ -60,6 +59,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 import org.postgresql.xa.PGXADataSource;
 
 /** After each test, the rows of PostgreSQL must equal the records, with one for each key. */
@@ -365,7 +365,8 @@ class JdbcCommitterIT {
     try {
       for (int index = 0; index < 24; index++) {
         boolean isRefused = index < 20;
-        var handle = (TransactionHandle) commitSql(owner + "-abandoned-" + index, "SELECT 1").handle();
+        var handle =
+            (TransactionHandle) commitSql(owner + "-abandoned-" + index, "SELECT 1").handle();
         String text = handle.toString();
         database.runSql(
             "BEGIN; SET ROLE %s; PREPARE TRANSACTION '%s'"
@@ -886,7 +887,8 @@ class JdbcCommitterIT {
   }
 
   private static void settleAsSuperuser() throws SQLException {
-    for (String id : database.runSql("SELECT gid FROM pg_prepared_xacts WHERE owner IN ('tenant', 'sibling')")) {
+    for (String id :
+        database.runSql("SELECT gid FROM pg_prepared_xacts WHERE owner IN ('tenant', 'sibling')")) {
       database.runSql("COMMIT PREPARED '%s'".formatted(id));
     }
   }

@@ -88,7 +88,8 @@ final class FailoverDetector {
     return losses;
   }
 
-  private synchronized List<Branch> listOtherTimelines(long timeline, long connectNanos) throws SQLException {
+  private synchronized List<Branch> listOtherTimelines(long timeline, long connectNanos)
+      throws SQLException {
     Branch latest = branches.peekLast();
     if (latest != null && latest.timeline > timeline && latest.addedNanos - connectNanos >= 0) {
       throw new SQLException("The resolver's connection leads to a former primary");

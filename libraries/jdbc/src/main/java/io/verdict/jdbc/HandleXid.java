@@ -1,12 +1,12 @@
 package io.verdict.jdbc;
 
-import java.util.function.Supplier;
-import java.util.Base64;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.verdict.protocol.transaction.TransactionHandle;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.Optional;
+import java.util.function.Supplier;
 import javax.transaction.xa.Xid;
 
 /**

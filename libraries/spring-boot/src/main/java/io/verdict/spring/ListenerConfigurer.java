@@ -1,7 +1,5 @@
 package io.verdict.spring;
 
-import org.springframework.kafka.transaction.KafkaAwareTransactionManager;
-import org.springframework.kafka.core.KafkaTemplate;
 import static java.util.Objects.requireNonNull;
 
 import io.verdict.client.OutcomeProducer;
@@ -18,6 +16,7 @@ import org.springframework.context.SmartLifecycle;
 import org.springframework.kafka.config.AbstractKafkaListenerContainerFactory;
 import org.springframework.kafka.config.ContainerCustomizer;
 import org.springframework.kafka.config.KafkaListenerEndpointRegistry;
+import org.springframework.kafka.core.KafkaTemplate;
 import org.springframework.kafka.core.ProducerFactory;
 import org.springframework.kafka.event.ConsumerStartingEvent;
 import org.springframework.kafka.listener.AbstractMessageListenerContainer;
@@ -25,6 +24,7 @@ import org.springframework.kafka.listener.ConcurrentMessageListenerContainer;
 import org.springframework.kafka.listener.MessageListenerContainer;
 import org.springframework.kafka.retrytopic.ListenerContainerFactoryConfigurer;
 import org.springframework.kafka.retrytopic.RetryTopicConfigurer;
+import org.springframework.kafka.transaction.KafkaAwareTransactionManager;
 
 /**
  * Installs {@link VerdictErrorHandler} in the application's containers, and refuses the unsafe

@@ -1,8 +1,8 @@
 package io.verdict.spring;
 
-import java.util.function.BooleanSupplier;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.apache.kafka.clients.producer.Producer;
@@ -43,7 +43,9 @@ final class ListenerSendInterceptor implements MethodInterceptor {
   public @Nullable Object invoke(MethodInvocation invocation) throws Throwable {
     Object result = invocation.proceed();
     // Only send returns a future, and only a container with a group id commits offsets.
-    if (result instanceof Future<?> send && KafkaUtils.getConsumerGroupId() != null && isEnabled.getAsBoolean()) {
+    if (result instanceof Future<?> send
+        && KafkaUtils.getConsumerGroupId() != null
+        && isEnabled.getAsBoolean()) {
       boolean hasFailed = !awaitSuccess(send);
       LatestSend.setCurrent(
           new LatestSend(hasFailed || LatestSend.getCurrent().hasUncommittedOutput(), () -> null));

@@ -1,13 +1,13 @@
 package io.verdict.spring;
 
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.springframework.core.log.LogAccessor;
-import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.List;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.springframework.core.log.LogAccessor;
 import org.springframework.kafka.KafkaException;
 import org.springframework.kafka.listener.AbstractMessageListenerContainer;
 import org.springframework.kafka.listener.CommonErrorHandler;
@@ -24,12 +24,17 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
   private static final LogAccessor LOGGER = new LogAccessor(VerdictErrorHandler.class);
 
   /** Stands for a transactional container's missing handler. It gets no record's failure. */
-  private static final CommonErrorHandler NO_HANDLER = new CommonErrorHandler() {
-    @Override
-    public void handleOtherException(Exception failure, Consumer<?, ?> consumer, MessageListenerContainer container, boolean batchListener) {
-      LOGGER.error(failure, "The consumer has failed");
-    }
-  };
+  private static final CommonErrorHandler NO_HANDLER =
+      new CommonErrorHandler() {
+        @Override
+        public void handleOtherException(
+            Exception failure,
+            Consumer<?, ?> consumer,
+            MessageListenerContainer container,
+            boolean batchListener) {
+          LOGGER.error(failure, "The consumer has failed");
+        }
+      };
 
   private final CommonErrorHandler delegate;
   private final MessageListenerContainer owner;

@@ -1,7 +1,7 @@
 package io.verdict.spring;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.serialization.Serializer;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,8 @@ public class VerdictProducerFactory<K, V> extends DefaultKafkaProducerFactory<K,
 
   @Override
   public ProducerFactory<K, V> copyWithConfigurationOverride(Map<String, Object> overrides) {
-    VerdictProducerFactory<K, V> copy = replaceFactory(super.copyWithConfigurationOverride(overrides));
+    VerdictProducerFactory<K, V> copy =
+        replaceFactory(super.copyWithConfigurationOverride(overrides));
     copy.awaitsListenerSends = awaitsListenerSends;
     return copy;
   }

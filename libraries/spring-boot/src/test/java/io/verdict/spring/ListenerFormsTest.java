@@ -1,7 +1,5 @@
 package io.verdict.spring;
 
-import org.springframework.kafka.transaction.KafkaTransactionManager;
-import org.springframework.kafka.core.KafkaTemplate;
 import static io.verdict.spring.ListenerFixture.LISTENER_ID;
 import static io.verdict.spring.ListenerFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,11 +25,13 @@ import org.springframework.aop.MethodBeforeAdvice;
 import org.springframework.kafka.annotation.KafkaHandler;
 import org.springframework.kafka.annotation.KafkaListener;
 import org.springframework.kafka.annotation.RetryableTopic;
+import org.springframework.kafka.core.KafkaTemplate;
 import org.springframework.kafka.listener.ConcurrentMessageListenerContainer;
 import org.springframework.kafka.listener.ContainerProperties.AckMode;
 import org.springframework.kafka.listener.DefaultErrorHandler;
 import org.springframework.kafka.listener.MessageListener;
 import org.springframework.kafka.retrytopic.RetryTopicSchedulerWrapper;
+import org.springframework.kafka.transaction.KafkaTransactionManager;
 import org.springframework.scheduling.annotation.Async;
 import org.springframework.scheduling.annotation.EnableAsync;
 import org.springframework.scheduling.concurrent.ThreadPoolTaskScheduler;
@@ -262,7 +262,9 @@ class ListenerFormsTest {
           .setKafkaAwareTransactionManager(new KafkaTransactionManager<>(fixture.verdictProducers));
     } else {
       fixture.context.registerBean(
-          "chargeTemplate", KafkaTemplate.class, () -> new KafkaTemplate<>(fixture.verdictProducers));
+          "chargeTemplate",
+          KafkaTemplate.class,
+          () -> new KafkaTemplate<>(fixture.verdictProducers));
     }
     fixture.context.register(ReplyListener.class);
     assertThatThrownBy(fixture::startContext).rootCause().hasMessageContaining("returns");

@@ -1,14 +1,14 @@
 package io.verdict.spring;
 
-import io.verdict.client.MockVerdictProducer;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.client.MockVerdictProducer;
 import io.verdict.spring.ListenerErrorHandlerTest.RecordListener;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,5 @@
 package io.verdict.spring;
 
-import org.jspecify.annotations.Nullable;
 import static io.verdict.spring.ListenerFixture.LISTENER_ID;
 import static io.verdict.spring.ListenerFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,10 +8,11 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
 import org.springframework.kafka.annotation.KafkaListener;
 
 /** An exception outside the listener stops the container if it may have dropped polled records. */
