@@ -19,6 +19,8 @@ import org.springframework.kafka.config.KafkaListenerEndpointRegistry;
 import org.springframework.kafka.core.KafkaTemplate;
 import org.springframework.kafka.core.ProducerFactory;
 import org.springframework.kafka.event.ConsumerStartingEvent;
+import org.springframework.kafka.event.ConsumerStoppedEvent;
+import org.springframework.kafka.event.KafkaEvent;
 import org.springframework.kafka.listener.AbstractMessageListenerContainer;
 import org.springframework.kafka.listener.ConcurrentMessageListenerContainer;
 import org.springframework.kafka.listener.MessageListenerContainer;
@@ -31,7 +33,7 @@ import org.springframework.kafka.transaction.KafkaAwareTransactionManager;
  * ones. A refusal precedes the first poll: in a listener call, it would count as an attempt.
  */
 final class ListenerConfigurer
-    implements BeanPostProcessor, SmartLifecycle, ApplicationListener<ConsumerStartingEvent> {
+    implements BeanPostProcessor, SmartLifecycle, ApplicationListener<KafkaEvent> {
   private final ListableBeanFactory beans;
   private final Set<String> unmanagedIds;
 
@@ -93,9 +95,13 @@ final class ListenerConfigurer
    * Covers a container that the application has changed since, and whose handlers are now fixed.
    */
   @Override
-  public void onApplicationEvent(ConsumerStartingEvent event) {
-    RollbackGuard.exemptThread();
-    stopIfUnsafe(event.getContainer(Object.class));
+  public void onApplicationEvent(KafkaEvent event) {
+    if (event instanceof ConsumerStartingEvent) {
+      RollbackGuard.exemptThread();
+      stopIfUnsafe(event.getContainer(Object.class));
+    } else if (event instanceof ConsumerStoppedEvent) {
+      RollbackGuard.releaseThread();
+    }
   }
 
   private void stopIfUnsafe(Object candidate) {

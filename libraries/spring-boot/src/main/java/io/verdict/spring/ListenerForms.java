@@ -83,6 +83,13 @@ final class ListenerForms {
       defect = "asyncAcks is true. Set it to false";
     } else if (usesAutoCommit(container)) {
       defect = "enable.auto.commit is true. Set it to false";
+    } else if (properties.isFixTxOffsets()
+        && (properties.isStopImmediate()
+            || properties.isPauseImmediate()
+            || (isBatchListener && properties.isSubBatchPerPartition()))) {
+      defect =
+          "fixTxOffsets commits the end of a poll that stopImmediate, pauseImmediate or"
+              + " subBatchPerPartition has left incomplete. Set one of them to false";
     } else if (manager != null && !(manager instanceof KafkaAwareTransactionManager)) {
       defect =
           "its container's transaction manager does not commit offsets. Give the container a"

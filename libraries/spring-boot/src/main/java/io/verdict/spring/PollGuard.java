@@ -3,9 +3,8 @@ package io.verdict.spring;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -17,7 +16,6 @@ import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.kafka.core.ConsumerFactory;
 import org.springframework.kafka.listener.AbstractMessageListenerContainer;
-import org.springframework.kafka.listener.KafkaMessageListenerContainer;
 import org.springframework.kafka.listener.MessageListenerContainer;
 
 /**
@@ -101,7 +99,7 @@ final class PollGuard implements MethodInterceptor {
       return result;
     } catch (KafkaException failure) {
       // Any other exception of a poll may follow the advance of some positions.
-      Set<String> callers = listContainerMethods();
+      List<String> callers = ContainerFrames.listMethodNames();
       if (callers.contains("doPoll") && callers.contains("savePositionsIfNeeded")) {
         // With fixTxOffsets, Spring Kafka 4.2 asks for the position of an offline partition too.
         firstOffsets.forEach(consumer::seek);
@@ -111,16 +109,5 @@ final class PollGuard implements MethodInterceptor {
       }
       throw failure;
     }
-  }
-
-  private static Set<String> listContainerMethods() {
-    String containerClassName = KafkaMessageListenerContainer.class.getName();
-    return StackWalker.getInstance()
-        .walk(
-            frames ->
-                frames
-                    .filter(frame -> frame.getClassName().startsWith(containerClassName))
-                    .map(StackWalker.StackFrame::getMethodName)
-                    .collect(Collectors.toSet()));
   }
 }

@@ -16,7 +16,6 @@ import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.apache.kafka.common.serialization.Serializer;
 import org.jspecify.annotations.Nullable;
-import org.springframework.kafka.listener.KafkaMessageListenerContainer;
 import org.springframework.kafka.support.KafkaUtils;
 
 /** Keeps Spring from treating a commit in doubt as a rollback, and from skipping input. */
@@ -87,15 +86,9 @@ final class SpringProducer<K, V> extends VerdictKafkaProducer<K, V> {
    */
   @Override
   protected boolean resolvesWithoutTimeout() {
-    return hasConsumerOffsets || KafkaUtils.getConsumerGroupId() != null || isCalledByContainer();
-  }
-
-  /** A container without a group id registers its thread nowhere. */
-  private static boolean isCalledByContainer() {
-    String containerClassName = KafkaMessageListenerContainer.class.getName();
-    return StackWalker.getInstance()
-        .walk(
-            frames ->
-                frames.anyMatch(frame -> frame.getClassName().startsWith(containerClassName)));
+    // A container without a group id registers its thread nowhere.
+    return hasConsumerOffsets
+        || KafkaUtils.getConsumerGroupId() != null
+        || !ContainerFrames.listMethodNames().isEmpty();
   }
 }

@@ -56,6 +56,7 @@ import org.springframework.kafka.listener.MessageListenerContainer;
 import org.springframework.kafka.retrytopic.RetryTopicSchedulerWrapper;
 import org.springframework.kafka.support.KafkaUtils;
 import org.springframework.kafka.transaction.KafkaTransactionManager;
+import org.springframework.scheduling.concurrent.ThreadPoolTaskExecutor;
 import org.springframework.scheduling.concurrent.ThreadPoolTaskScheduler;
 import org.springframework.transaction.CannotCreateTransactionException;
 import org.springframework.transaction.TransactionExecution;
@@ -465,6 +466,37 @@ class ListenerErrorHandlerTest {
   @Test
   void skipsNoRecordInAConstructedContainerWithTheDefaultProcessor() throws InterruptedException {
     assertStopsAtTheFirstRollback(constructContainer(useVerdictProducers()));
+  }
+
+  @Test
+  void skipsNoRecordInAConstructedContainerThatRecoversWithoutARetry() throws InterruptedException {
+    var container = constructContainer(useVerdictProducers());
+    container.setAfterRollbackProcessor(
+        new DefaultAfterRollbackProcessor<>(
+            (record, failure) -> {},
+            new FixedBackOff(0, 0),
+            template,
+            /* commitRecovered= */ true));
+    assertStopsAtTheFirstRollback(container);
+  }
+
+  @Test
+  void skipsNoRecordInAConstructedContainerOnTheFormerThreadOfAKnownOne()
+      throws InterruptedException {
+    var executor = new ThreadPoolTaskExecutor();
+    executor.initialize();
+    var container = constructContainer(useVerdictProducers());
+    container.getContainerProperties().setListenerTaskExecutor(executor);
+    var known = fixture.factory.createContainer("other");
+    known.getContainerProperties().setGroupId("other");
+    known.getContainerProperties().setListenerTaskExecutor(executor);
+    known.setupMessageListener((MessageListener<?, ?>) record -> {});
+    VerdictErrorHandler.installHandler(known);
+    known.start();
+    known.stop();
+
+    assertStopsAtTheFirstRollback(container);
+    executor.shutdown();
   }
 
   @Test

@@ -211,6 +211,13 @@ class ListenerFormsTest {
         createForm(AsyncClassListener.class, "processOrder is @Async", fixture -> {}),
         createForm(HandlerListener.class, "processOrder returns", fixture -> {}),
         createForm(
+            SynchronousListener.class,
+            "fixTxOffsets commits the end of a poll",
+            fixture -> {
+              fixture.factory.getContainerProperties().setFixTxOffsets(true);
+              fixture.factory.getContainerProperties().setStopImmediate(true);
+            }),
+        createForm(
             RetryTopicListener.class,
             "returns java.util.concurrent.CompletableFuture",
             fixture ->
