@@ -10,5 +10,6 @@
 - **Limit:** a producer can miss a second restore of the same backup, whose log time may be lower. Its first call without a creation time then gets `OUTCOME_LOST`, as does a transactional id's first transaction from `beginTransaction` after any loss.
 - **Test:** `LossDeclarationTest`: `producerThatWasIdleThroughARestoreCommitsANewKey`, `producerThatWasIdleThroughARestoreIssuesResolvableHandles`, `callInALostEpochIsDecidedByItsCreationTime`.
 - **Since [offline recovery](../../decisions/offline-recovery.md):** a producer also notices a second restore of one backup, whose log time may be lower than the first one's. A transactional id is still not reopened while it is idle.
-- **Since release 0.5:** a producer that knows its epoch to be lost aborts a transaction from `beginTransaction` as `FENCED` before it sends the commit request, and then reopens.
-  Only this producer can commit that transaction, so the abort is true. The test is `transactionalIdThatWasIdleThroughARestoreGetsAFinalOutcome`.
+- **Since release 0.5:** a producer that knows its epoch to be lost aborts a transaction from `beginTransaction` as `FENCED` at its first flush, and then reopens.
+  Only this producer can commit that transaction, so the abort is true. The first version also aborted transactions with writes from before the loss, which `RollbackTest` refuted: those keep `OUTCOME_LOST`.
+  The test is `transactionalIdThatWasIdleThroughARestoreGetsAFinalOutcome`.

@@ -310,9 +310,7 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
             transaction, "A topic with flushed records of the transaction was deleted");
       } else if (!epochManager.isCurrentEpoch(transaction.id)) {
         abortTransaction(transaction, AbortReason.FENCED, "The producer's epoch was closed");
-      } else if (epochManager.wasEpochLostBy(transaction.id, nowNanos)
-          && !(transaction.getCommitCall() instanceof KeyedCommitCall)) {
-        // The shard would withhold the outcome. A keyed call is retried on that answer.
+      } else if (startsInLostEpoch(transaction, nowNanos)) {
         abortTransaction(transaction, AbortReason.FENCED, "A loss closed the producer's epoch");
         epochManager.reopenEpoch(transaction.id);
       } else {
@@ -322,6 +320,13 @@ public final class TransactionDriver implements WriteSender.Listener, OffsetSend
         }
       }
     }
+  }
+
+  /** The shard would withhold its outcome. A keyed call is retried on that answer instead. */
+  private boolean startsInLostEpoch(TransactionState transaction, long nowNanos) {
+    long startNanos = Math.min(transaction.progress.firstWriteNanos, nowNanos);
+    return epochManager.wasEpochLostBy(transaction.id, startNanos)
+        && !(transaction.getCommitCall() instanceof KeyedCommitCall);
   }
 
   /** Metadata that shows a recreated topic also shows that its predecessor is deleted. */
