@@ -10,3 +10,13 @@ resend per answer. A shorter backoff would multiply the refusals, and a higher l
 The seeds' small limit, which had been raised to 128, is 32 again, as is that of the test.
 
 **Test.** `ControllerOverloadTest.answersABurstOfResolutionsFarAboveTheQueueLimitInTime` failed first. Both seeds pass on 0.2.0 with this change and [that of the cooldowns](../cluster/slow-successor.md).
+
+**Still open.** `answersABurstOfAThousandTimesTheQueueLimitInTime` sends 32,000 resolutions to three shards with queues of 32, over links of 5 to 6 ms. Two attempts did not get them answered in 10 s, and neither was kept:
+
+| Build | Answers in 10 s |
+|---|---|
+| unchanged | 15,052 |
+| each answer ends two backoffs | 18,974 |
+| a key that is known to be unused is closed without a confirmation round, and holds its slot until the commit | 14,119 |
+
+The first doubles the resends of every overloaded client. The second saves a round but holds the slot through an fsync. The default queue is 6,250 times as long.
