@@ -9,7 +9,7 @@ Attempts of `commitRecords` are exempt, because their retries would amplify an o
 The cost is that such transactions are aborted, whereas they could commit before. Above 4,096 open transactions, a partition scans all of them every 0.4 s, unless the first is committing.
 
 The first version also aborted the blockers that the rate limit excluded. Only writes refill that limit, and a tester of this fix showed that 20 slow producers at 2.3 transactions per second exhausted it, and were then aborted permanently.
-Such blockers again wait, as in release 0.4.0 (`ManyBlockersTest.rateLimitOnDeferralsAbortsNoTransaction`). Their readers wait too, which is still open. A refill by time would fix that, but it also admits more copies in an overload of large records, and was not measured.
+Such blockers again wait, as in release 0.4.0 (`ManyBlockersTest.rateLimitOnDeferralsAbortsNoTransaction`). Their readers waited too, [until a later fix](slow-transactions-block-readers-after-burst.md).
 
 Two options were rejected without being built:
 

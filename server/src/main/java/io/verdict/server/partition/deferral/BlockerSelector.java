@@ -70,7 +70,7 @@ final class BlockerSelector {
           || exceedsSize(transactions)
           || !transactions.stream().allMatch(this::mayDefer)
           || !holdAllLaterWrites(transactions, state.sequences.getState(producerId))
-          || !context.deferrals().canAcquireDeferrals(transactions.size())) {
+          || !(isHeldOpen(first) || context.deferrals().canAcquireDeferrals(transactions.size()))) {
         break;
       }
       if (!leader.hasPendingWrites(producerId)) {
@@ -90,7 +90,7 @@ final class BlockerSelector {
       return Map.of(); // A backlog of commits ends by itself, and is not worth a complete scan.
     }
     Map<PartitionTransaction, Obstacle> selected = new LinkedHashMap<>();
-    // The rate limit aborts nothing, because a light load of slow transactions can exhaust it.
+    // The rate limit aborts nothing, because it excludes only new and committing transactions.
     int freeCount = exceedsScanLimit ? 0 : context.deferrals().getFreeBlockerCount();
     boolean followsExemptBlocker = false;
     for (List<PartitionTransaction> transactions : groupBlockers(openTransactions, isInDeferral)) {
@@ -149,6 +149,16 @@ final class BlockerSelector {
       }
     }
     return transactionsByProducer.values();
+  }
+
+  /**
+   * Returns whether the application keeps {@code transaction} open, which no overload explains. The
+   * rate limit does not apply then, because such transactions use more of it than their writes add.
+   */
+  private boolean isHeldOpen(PartitionTransaction transaction) {
+    return !transaction.hasVoted
+        && context.loop().getMonotonicNanos() - transaction.placementNanos
+            >= context.getTiming().getHoldTimeoutNanos();
   }
 
   private long getMaxPlacementNanos() {

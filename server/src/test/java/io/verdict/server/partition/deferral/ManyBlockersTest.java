@@ -3,7 +3,6 @@ package io.verdict.server.partition.deferral;
 import static io.verdict.server.partition.BrokerFixture.GROUP_ID;
 import static io.verdict.server.partition.BrokerFixture.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.BrokerMessage.Write;
@@ -18,8 +17,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Readers pass one producer's open transactions, or those are aborted, however many they are. */
 class ManyBlockersTest {
@@ -157,30 +154,37 @@ class ManyBlockersTest {
 
   @Test
   void rateLimitOnDeferralsAbortsNoTransaction() {
-    exhaustDeferralBurst();
+    exhaustDeferralBurst(/* hasVoted= */ false);
 
     assertThat(shard.abortReasons).doesNotContainValue(AbortReason.TIMED_OUT);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only writes refill the rate limit on deferrals, so a light load can exhaust it",
-      withExceptions = MultipleFailuresError.class)
-  void readersPassALightLoadOfSlowTransactions() {
-    exhaustDeferralBurst();
+  void rateLimitExcludesCommittingTransactionsWithoutAbortingThem() {
+    exhaustDeferralBurst(/* hasVoted= */ true);
 
-    List<String> values = fixture.readValues();
-    assertAll(() -> assertThat(values).endsWith("fast4"));
+    assertThat(fixture.readValues()).endsWith("fast3");
+    assertThat(shard.abortReasons).doesNotContainValue(AbortReason.TIMED_OUT);
+  }
+
+  @Test
+  void readersPassALightLoadOfSlowTransactions() {
+    exhaustDeferralBurst(/* hasVoted= */ false);
+
+    assertThat(fixture.readValues()).endsWith("fast4");
   }
 
   /** The last round's transactions exceed what remains of the burst, and stay open for 12 s. */
-  private void exhaustDeferralBurst() {
+  private void exhaustDeferralBurst(boolean hasVoted) {
     fixture.restartWithProductionStorage();
     List<Write> writes = List.of();
     for (int round = 0; round < 5; round++) {
       writes.forEach(write -> shard.pushOutcome(write.transactionId(), false));
       slowProducer.pingForMillis(250);
       writes = writeTransactions(/* count= */ 1_000);
+      for (var transaction : fixture.getLeader().getState().getOpenTransactions()) {
+        transaction.hasVoted = hasVoted;
+      }
       otherProducer.commitValues("fast" + round);
       slowProducer.pingForMillis(1_000);
     }
