@@ -16,4 +16,6 @@ Three defects between nodes were found by reading:
 **Tests.** `AddressReuseIT`, `MisdirectionDetectorTest`, `NettyNetworkTest.sendsNothingToAPeerThatTheHandlerRejects`. The probe and the cache have none.
 
 The first version decoded any response of up to 1 MiB. `CollidingKeysTest.answersDeleteRecords` then timed out: Kafka decodes some responses into hash tables, which takes cubic time if the client's keys collide.
-Such responses are now sampled only up to 2 KiB. So a client without ApiVersions 5 whose Produce requests all have over about 50 partitions is not disconnected.
+Such responses were then sampled only up to 2 KiB, so a client without ApiVersions 5 whose Produce requests all had over about 50 partitions was not disconnected.
+The detector now decodes a response with Kafka's schema, which builds arrays instead of hash tables, and has one size limit for every API.
+Tests: `MisdirectionDetectorTest.detectsRefusalsOfALargeProduceRequest`, and the script `large-produce-stays-misdirected`.

@@ -1,13 +1,18 @@
 package io.verdict.server.kafka.connection;
 
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
 import java.nio.ByteBuffer;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.protocol.types.BoundField;
+import org.apache.kafka.common.protocol.types.Schema;
+import org.apache.kafka.common.protocol.types.Struct;
 import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.ResponseHeader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a connection whose requests are all meant for another node. Its client resolved that node's
@@ -23,17 +28,6 @@ final class MisdirectionDetector {
 
   /** A refusal of 10,000 partitions is smaller. */
   private static final int MAX_SAMPLE_BYTES = 1 << 20;
-
-  /** Decoding a hash table whose keys a client made collide takes cubic time. */
-  private static final int MAX_KEYED_SAMPLE_BYTES = 2 << 10;
-
-  private static final Set<ApiKeys> APIS_WITHOUT_HASH_TABLES =
-      Set.of(
-          ApiKeys.FETCH,
-          ApiKeys.LIST_OFFSETS,
-          ApiKeys.OFFSET_COMMIT,
-          ApiKeys.OFFSET_FETCH,
-          ApiKeys.TXN_OFFSET_COMMIT);
 
   private static final Set<Errors> REFUSALS =
       Set.of(Errors.NOT_LEADER_OR_FOLLOWER, Errors.NOT_COORDINATOR);
@@ -61,26 +55,40 @@ final class MisdirectionDetector {
   }
 
   private static boolean isRefusal(RequestHeader request, ByteBuffer response) {
-    int maxBytes =
-        APIS_WITHOUT_HASH_TABLES.contains(request.apiKey())
-            ? MAX_SAMPLE_BYTES
-            : MAX_KEYED_SAMPLE_BYTES;
-    if (response.remaining() > maxBytes) {
+    if (response.remaining() > MAX_SAMPLE_BYTES) {
       return false;
     }
-    Map<Errors, Integer> errorCounts;
+    Multiset<Errors> errors = EnumMultiset.create(Errors.class);
     try {
-      errorCounts = AbstractResponse.parseResponse(response.duplicate(), request).errorCounts();
+      ByteBuffer input = response.duplicate();
+      ResponseHeader.parse(input, request.apiKey().responseHeaderVersion(request.apiVersion()));
+      // Kafka's message classes fill hash tables, in cubic time if the client's keys collide.
+      Schema schema = request.apiKey().messageType.responseSchemas()[request.apiVersion()];
+      Struct body = schema.read(input);
+      // The top-level error code of a Fetch response is that of its session.
+      collectErrors(request.apiKey() == ApiKeys.FETCH ? body.get("responses") : body, errors);
     } catch (RuntimeException undecodable) {
       return false; // A response echoes client input, which must not halt the node.
     }
-    if (request.apiKey() == ApiKeys.OFFSET_FETCH
-        && errorCounts.containsKey(Errors.KAFKA_STORAGE_ERROR)) {
+    if (request.apiKey() == ApiKeys.OFFSET_FETCH && errors.contains(Errors.KAFKA_STORAGE_ERROR)) {
       return true; // It replaces NOT_COORDINATOR for librdkafka.
     }
-    // A Fetch response has an error code for its session too.
-    int maxSuccessCount = request.apiKey() == ApiKeys.FETCH ? 1 : 0;
-    return errorCounts.getOrDefault(Errors.NONE, 0) <= maxSuccessCount
-        && REFUSALS.stream().anyMatch(errorCounts::containsKey);
+    return !errors.contains(Errors.NONE) && REFUSALS.stream().anyMatch(errors::contains);
+  }
+
+  private static void collectErrors(@Nullable Object value, Multiset<Errors> errors) {
+    if (value instanceof Object[] elements) {
+      for (Object element : elements) {
+        collectErrors(element, errors);
+      }
+    } else if (value instanceof Struct struct) {
+      for (BoundField field : struct.schema().fields()) {
+        if (field.def.name.endsWith("error_code")) {
+          errors.add(Errors.forCode((Short) struct.get(field)));
+        } else {
+          collectErrors(struct.get(field), errors);
+        }
+      }
+    }
   }
 }

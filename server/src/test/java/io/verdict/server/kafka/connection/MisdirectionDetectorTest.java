@@ -2,7 +2,6 @@ package io.verdict.server.kafka.connection;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -16,12 +15,11 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class MisdirectionDetectorTest {
   private final MisdirectionDetector detector = new MisdirectionDetector();
   private long nowNanos;
+  private short version = 4;
 
   @Test
   void detectsRefusalsBetweenMetadataRefreshes() {
@@ -51,12 +49,18 @@ class MisdirectionDetectorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "reused-ip-address: Produce responses above 2 KiB are not sampled",
-      withExceptions = MultipleFailuresError.class)
   void detectsRefusalsOfALargeProduceRequest() {
-    var actual = countRoundsUntilDetection(createProduceRefusal(200));
-    assertAll(() -> assertThat(actual).isEqualTo(30));
+    assertThat(countRoundsUntilDetection(createProduceRefusal(200))).isEqualTo(30);
+  }
+
+  @Test
+  void detectsRefusalsWithTaggedFields() {
+    version = ApiKeys.FETCH.latestVersion();
+    FetchResponseData response = createFetch(Errors.NOT_LEADER_OR_FOLLOWER);
+    response.responses().get(0).partitions().get(0).currentLeader().setLeaderId(2);
+    response.nodeEndpoints().add(new FetchResponseData.NodeEndpoint().setNodeId(2));
+
+    assertThat(countRoundsUntilDetection(response)).isEqualTo(30);
   }
 
   /** Sends {@code responses} every 100 ms for a minute. Returns -1 without a detection. */
@@ -68,7 +72,6 @@ class MisdirectionDetectorTest {
     nowNanos += MILLISECONDS.toNanos(100);
     boolean isDetected = false;
     for (ApiMessage response : responses) {
-      short version = 4;
       RequestHeader request = new RequestHeader(ApiKeys.forId(response.apiKey()), version, "", 1);
       ResponseHeader header = request.toResponseHeader();
       isDetected |=
