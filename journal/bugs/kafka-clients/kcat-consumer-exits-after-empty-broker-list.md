@@ -6,6 +6,6 @@
 
 **Fix.** A connection that has sent FindCoordinator stays open, since a consumer repeats that request by itself. The delay before the close is 2 s instead of 1 s, so that it exceeds the interval of those requests.
 
-**Limit.** By the source, an admin client that has requested a coordinator on that connection is not disconnected either, so its next call for the controller can still time out. That was not run.
+**Limit.** An admin client that had requested a coordinator was not disconnected either, [until a later fix](../groups/librdkafka-admin-hangs-after-group-call-without-brokers.md).
 
 **Test.** `EmptyBrokerListTest.keepsLibrdkafkaConnectedIfItRequestsACoordinator`, which failed without the fix. The testers' scripts of both bugs pass, this one with one and with three controllers.

@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.protocol.metadata.BrokerMetadata;
 import java.util.List;
@@ -15,8 +14,6 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** After a response without brokers, librdkafka's admin client asks again only on reconnecting. */
 class EmptyBrokerListTest {
@@ -64,9 +61,6 @@ class EmptyBrokerListTest {
 
   /** An admin client, unlike a consumer, sends nothing more. */
   @Test
-  @ExpectedToFail(
-      value = "librdkafka-admin-hangs-after-group-call-without-brokers: its connection stays open",
-      withExceptions = MultipleFailuresError.class)
   void disconnectsLibrdkafkaThatStopsRequestingACoordinator() {
     stopBrokers();
     KafkaClientConnection connection = connectToController(/* isJava= */ false);
@@ -74,10 +68,29 @@ class EmptyBrokerListTest {
 
     connection.sendRequest(
         new FindCoordinatorRequestData().setCoordinatorKeys(List.of("group")), response -> {});
-    scenario.runFor(ofSeconds(20));
+    scenario.runFor(ofSeconds(10));
+    scenario.cluster.brokers.forEach(SimulatedNode::startProcess);
+    scenario.runFor(ofSeconds(5));
 
-    var actual = connection.isClosed();
-    assertAll(() -> assertThat(actual).isTrue());
+    assertThat(connection.isClosed()).isTrue();
+  }
+
+  @Test
+  void keepsLibrdkafkaConnectedIfItRepeatsItsRequestsWhileTheBrokersReturn() {
+    stopBrokers();
+    KafkaClientConnection connection = connectToController(/* isJava= */ false);
+    countListedBrokers(connection);
+
+    scenario.cluster.brokers.forEach(SimulatedNode::startProcess);
+    for (int second = 0; second < 6; second++) {
+      connection.sendRequest(
+          new FindCoordinatorRequestData().setCoordinatorKeys(List.of("group")), response -> {});
+      scenario.runFor(ofSeconds(1));
+    }
+    assertThat(countListedBrokers(connection)).isEqualTo(3);
+    scenario.runFor(ofSeconds(10));
+
+    assertThat(connection.isClosed()).isFalse();
   }
 
   @Test

@@ -67,7 +67,6 @@ public final class KafkaConnection {
   private @Nullable ClientAuthentication authentication;
   private ClientLibrary library = ClientLibrary.UNNAMED;
   private boolean hasRecentActivity;
-  private boolean hasRequestedCoordinator;
   private boolean isProcessing;
   private boolean isClosed;
 
@@ -224,10 +223,6 @@ public final class KafkaConnection {
     return library == ClientLibrary.LIBRDKAFKA;
   }
 
-  public boolean hasRequestedCoordinator() {
-    return hasRequestedCoordinator;
-  }
-
   public boolean mayBeKafkajs() {
     return library == ClientLibrary.UNNAMED;
   }
@@ -328,7 +323,6 @@ public final class KafkaConnection {
       throw new InvalidRequestException("The node has not received the current metadata yet");
     }
     loop.getContext().dispatcher().countMessage();
-    hasRequestedCoordinator |= apiKey == ApiKeys.FIND_COORDINATOR;
     KafkaLoop.Api api = loop.findApi(apiKey, request.getVersion());
     if (api != null) {
       ApiMessage data = reader.readBody(request.getHeader());

@@ -26,6 +26,7 @@ public final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorR
 
   @Override
   public void handleRequest(KafkaRequest request, FindCoordinatorRequestData data) {
+    EmptyBrokerListMonitor.getAttached(loop, request).recordCoordinatorRequest();
     Reachability.answerRequest(
         loop,
         request,

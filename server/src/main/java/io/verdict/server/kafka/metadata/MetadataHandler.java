@@ -15,7 +15,6 @@ import io.verdict.server.kafka.common.KafkaTables;
 import io.verdict.server.kafka.common.KafkaTypes;
 import io.verdict.server.kafka.connection.ApiHandler;
 import io.verdict.server.kafka.connection.AuthorizedOperations;
-import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.PartitionKey;
@@ -26,7 +25,6 @@ import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
@@ -39,9 +37,6 @@ import org.apache.kafka.common.protocol.Errors;
 /** Describes the live brokers and the requested topics. It never creates a topic. */
 public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
   private static final int FIRST_VERSION_WITH_TOPIC_ID_LOOKUP = 12;
-
-  /** Exceeds a consumer's FindCoordinator interval of 1 s, and limits the reconnection rate. */
-  private static final long EMPTY_LIST_CLOSE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final KafkaLoop loop;
   private final FailoverQueue failovers;
@@ -71,17 +66,15 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
   private void sendResponse(
       KafkaRequest request, MetadataRequestData data, Reachability reachability) {
     int proxyId = ProxySelector.selectProxyId(request, proxySupport, reachability::isReachable);
+    EmptyBrokerListMonitor monitor = EmptyBrokerListMonitor.getAttached(loop, request);
     if (!isCacheable(data)) {
       MetadataResponseData response = createResponse(request, data, reachability, proxyId);
       request.sendResponse(response);
-      KafkaConnection connection = request.getConnection();
-      if (response.brokers().isEmpty() && connection.isLibrdkafka()) {
-        // Its admin client repeats the request only when a connection changes its state.
-        loop.getEventLoop()
-            .schedule(EMPTY_LIST_CLOSE_DELAY_NANOS, () -> closeUnlessGroupClient(connection));
-      }
+      monitor.recordBrokerList(/* isEmpty= */ response.brokers().isEmpty());
       return;
     }
+    // A response with topics lists failed brokers to librdkafka.
+    monitor.recordBrokerList(/* isEmpty= */ false);
     var key =
         new MetadataCache.Key(
             data,
@@ -98,13 +91,6 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
             loop.getMetadata().getVersion(),
             key,
             () -> createResponse(request, data, reachability, proxyId)));
-  }
-
-  /** A consumer repeats FindCoordinator by itself, and kcat exits if no connection is open. */
-  private static void closeUnlessGroupClient(KafkaConnection connection) {
-    if (!connection.hasRequestedCoordinator()) {
-      connection.close();
-    }
   }
 
   /** Returns true for the usual request of a producer or consumer: existing topics, by name. */
