@@ -4,6 +4,7 @@ import static io.verdict.client.CommitDescriber.decodeText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.verdict.client.kafka.ConsumerDefaults;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -81,7 +82,7 @@ final class ConsumeCommand implements Callable<Integer> {
     properties.putIfAbsent("auto.offset.reset", "earliest");
     properties.putIfAbsent("enable.metrics.push", false);
     properties.putIfAbsent("fetch.max.wait.ms", 100);
-    properties.putIfAbsent("request.timeout.ms", 10_000);
+    properties.putAll(ConsumerDefaults.resolveSettings(properties));
     try (KafkaConsumer<byte[], byte[]> consumer =
         new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
       List<TopicPartition> partitions = findPartitions(consumer);

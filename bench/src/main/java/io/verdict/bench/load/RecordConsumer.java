@@ -1,5 +1,6 @@
 package io.verdict.bench.load;
 
+import io.verdict.client.kafka.ConsumerDefaults;
 import io.verdict.bench.load.ControlMessage.ConsumerTask;
 import io.verdict.bench.load.ControlMessage.PartitionStart;
 import io.verdict.bench.workload.Payloads;
@@ -84,6 +85,10 @@ final class RecordConsumer implements Runnable {
       config.put(ConsumerConfig.GROUP_ID_CONFIG, consumerGroupId);
     }
     config.putAll(workload.consumers().properties());
+    // Kafka's limit keeps the results comparable with those of earlier releases.
+    config.putIfAbsent(
+        ConsumerConfig.FETCH_MAX_BYTES_CONFIG, ConsumerConfig.DEFAULT_FETCH_MAX_BYTES);
+    config.putAll(ConsumerDefaults.resolveSettings(config));
     return new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
 

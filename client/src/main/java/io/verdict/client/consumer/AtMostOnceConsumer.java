@@ -244,7 +244,7 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
       Clients<K, V> clients =
           new Clients<>(
               addResource(opened, properties.<K, V>openConsumer()),
-              addResource(opened, OffsetGroups.openRangeStore(connection, properties.groupId)),
+              addResource(opened, properties.openRangeStore()),
               new Claims(producer, admin, admin::lookupKeyAsync),
               producer.getClusterId(),
               topic -> findTopic(admin, topic));

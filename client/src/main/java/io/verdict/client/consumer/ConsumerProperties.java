@@ -1,5 +1,6 @@
 package io.verdict.client.consumer;
 
+import io.verdict.client.kafka.ConsumerDefaults;
 import io.verdict.client.kafka.KafkaProperties;
 import java.util.Arrays;
 import java.util.Map;
@@ -38,6 +39,7 @@ final class ConsumerProperties {
     if (!String.valueOf(properties.get("group.protocol")).strip().equalsIgnoreCase("consumer")) {
       CLASSIC_GROUP_DEFAULTS.forEach(properties::putIfAbsent);
     }
+    properties.putAll(ConsumerDefaults.resolveSettings(properties));
     connectionProperties = source.getConnectionProperties();
   }
 
@@ -50,6 +52,10 @@ final class ConsumerProperties {
         properties,
         UncheckedDeserializer.createDeserializer(properties, /* isKey= */ true),
         UncheckedDeserializer.createDeserializer(properties, /* isKey= */ false));
+  }
+
+  Consumer<?, ?> openRangeStore() {
+    return OffsetGroups.openRangeStore(new KafkaProperties(properties), groupId);
   }
 
   /** The first of {@code allowedValues} is the default. */

@@ -87,10 +87,10 @@ public final class Cutover {
       String topic,
       boolean expectsNoOffsets,
       UnaryOperator<Map<Integer, Long>> selectOffsets) {
-    Map<String, Object> connection = new KafkaProperties(properties).getConnectionProperties();
-    try (VerdictAdmin admin = VerdictAdmin.open(connection);
-        Consumer<?, ?> group = OffsetGroups.openGroup(connection, groupId);
-        Consumer<?, ?> store = OffsetGroups.openRangeStore(connection, groupId)) {
+    KafkaProperties source = new KafkaProperties(properties);
+    try (VerdictAdmin admin = VerdictAdmin.open(source.getConnectionProperties());
+        Consumer<?, ?> group = OffsetGroups.openGroup(source, groupId);
+        Consumer<?, ?> store = OffsetGroups.openRangeStore(source, groupId)) {
       UUID clusterId = admin.describeCluster().clusterId();
       UUID topicId = admin.describeTopic(topic).topicId();
       if (expectsNoOffsets) {

@@ -1,6 +1,7 @@
 package io.verdict.client.consumer;
 
-import java.util.HashMap;
+import io.verdict.client.kafka.ConsumerDefaults;
+import io.verdict.client.kafka.KafkaProperties;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -12,17 +13,21 @@ final class OffsetGroups {
 
   private OffsetGroups() {}
 
-  static Consumer<?, ?> openGroup(Map<String, Object> connection, String groupId) {
-    Map<String, Object> properties = new HashMap<>(connection);
-    properties.put("group.id", groupId.strip());
-    return new KafkaConsumer<>(
-        properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+  static Consumer<?, ?> openGroup(KafkaProperties source, String groupId) {
+    return openConsumer(source, groupId, /* suffix= */ "");
   }
 
   /** Opens the second group, which stores the {@link CompletedRanges} of {@code groupId}. */
-  static Consumer<?, ?> openRangeStore(Map<String, Object> connection, String groupId) {
-    Map<String, Object> properties = new HashMap<>(connection);
-    properties.computeIfPresent("client.id", (name, clientId) -> clientId + RANGE_STORE_SUFFIX);
-    return openGroup(properties, groupId.strip() + RANGE_STORE_SUFFIX);
+  static Consumer<?, ?> openRangeStore(KafkaProperties source, String groupId) {
+    return openConsumer(source, groupId, RANGE_STORE_SUFFIX);
+  }
+
+  private static Consumer<?, ?> openConsumer(KafkaProperties source, String groupId, String suffix) {
+    Map<String, Object> properties = source.getConnectionProperties();
+    properties.putAll(ConsumerDefaults.resolveSettings(source.toMap()));
+    properties.computeIfPresent("client.id", (name, clientId) -> clientId + suffix);
+    properties.put("group.id", groupId.strip() + suffix);
+    return new KafkaConsumer<>(
+        properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
 }
