@@ -31,3 +31,5 @@ It has 9 brokers in three racks, 1 to 10 ms of delay, and 18 consumers of 8 part
 - **Wrong guess:** that the cause was the zone's last broker. The limits on demotions kept it in service for 0.9 s, longer than `FailoverQueue` holds an answer. That is the last column, and it stalls nobody.
 - **Why it is open:** a broker can hold only the requests that reach it. After an answer, a further prompt or a backoff sends the next refresh by timer, to any listed broker.
 - **Test:** `StockConsumerFailoverTest.leavesARackThatFallsSilentDirectlyAfterAnotherDemotion`, expected to fail.
+- **Remedy:** with [other client settings](consumers-stall-in-silent-zone.md), those consumers continue within 7 s (`ConsumerDefaultsFailoverTest`).
+- **Not built:** waiting for all three pings would pass the test of a part of a rack, but only because its racks have three brokers. Larger racks would need a connection to each broker, at every single failure.

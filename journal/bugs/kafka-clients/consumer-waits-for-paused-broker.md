@@ -4,7 +4,7 @@ Fault tests showed [consumers that stalled for a whole pause](../../decisions/ka
 
 If all of a consumer's partitions are on the paused broker, its only outstanding fetch is there. The partitions have new leaders within a second, but
 Kafka's protocol lets no broker speak first, so the consumer learns of them after `request.timeout.ms`, 30 s by default. No change to the server can
-shorten that; a lower timeout does.
+shorten that; [the client's settings](consumers-stall-in-silent-zone.md) do.
 
 Another broker could only close an idle bootstrap or coordinator connection, after which the Java client requests metadata. By its code
 (`NetworkClient.leastLoadedNode`), it sends that request to a listed broker with an established connection, even a busy one, before it
