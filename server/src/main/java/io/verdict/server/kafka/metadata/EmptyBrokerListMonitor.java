@@ -3,7 +3,6 @@ package io.verdict.server.kafka.metadata;
 import io.verdict.server.kafka.connection.ConnectionAttachment;
 import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaLoop;
-import io.verdict.server.kafka.connection.KafkaRequest;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -26,22 +25,27 @@ final class EmptyBrokerListMonitor implements ConnectionAttachment {
     this.connection = connection;
   }
 
-  static EmptyBrokerListMonitor getAttached(KafkaLoop loop, KafkaRequest request) {
-    KafkaConnection connection = request.getConnection();
-    return connection.getAttachment(
-        EmptyBrokerListMonitor.class, () -> new EmptyBrokerListMonitor(loop, connection));
-  }
-
-  void recordBrokerList(boolean isEmpty) {
-    isListEmpty = isEmpty;
-    if (isEmpty && connection.isLibrdkafka() && !isCheckScheduled) {
-      scheduleCheck();
+  static void recordBrokerList(KafkaLoop loop, KafkaConnection connection, boolean isEmpty) {
+    if (connection.isLibrdkafka()) {
+      EmptyBrokerListMonitor monitor = getAttached(loop, connection);
+      monitor.isListEmpty = isEmpty;
+      if (isEmpty && !monitor.isCheckScheduled) {
+        monitor.scheduleCheck();
+      }
     }
   }
 
-  void recordCoordinatorRequest() {
-    hasRequestedCoordinator = true;
-    hasRecentCoordinatorRequest = true;
+  static void recordCoordinatorRequest(KafkaLoop loop, KafkaConnection connection) {
+    if (connection.isLibrdkafka()) {
+      EmptyBrokerListMonitor monitor = getAttached(loop, connection);
+      monitor.hasRequestedCoordinator = true;
+      monitor.hasRecentCoordinatorRequest = true;
+    }
+  }
+
+  private static EmptyBrokerListMonitor getAttached(KafkaLoop loop, KafkaConnection connection) {
+    return connection.getAttachment(
+        EmptyBrokerListMonitor.class, () -> new EmptyBrokerListMonitor(loop, connection));
   }
 
   private void scheduleCheck() {

@@ -26,7 +26,7 @@ public final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorR
 
   @Override
   public void handleRequest(KafkaRequest request, FindCoordinatorRequestData data) {
-    EmptyBrokerListMonitor.getAttached(loop, request).recordCoordinatorRequest();
+    EmptyBrokerListMonitor.recordCoordinatorRequest(loop, request.getConnection());
     Reachability.answerRequest(
         loop,
         request,

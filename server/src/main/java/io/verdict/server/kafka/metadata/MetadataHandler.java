@@ -66,15 +66,14 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
   private void sendResponse(
       KafkaRequest request, MetadataRequestData data, Reachability reachability) {
     int proxyId = ProxySelector.selectProxyId(request, proxySupport, reachability::isReachable);
-    EmptyBrokerListMonitor monitor = EmptyBrokerListMonitor.getAttached(loop, request);
     if (!isCacheable(data)) {
       MetadataResponseData response = createResponse(request, data, reachability, proxyId);
       request.sendResponse(response);
-      monitor.recordBrokerList(/* isEmpty= */ response.brokers().isEmpty());
+      EmptyBrokerListMonitor.recordBrokerList(loop, request.getConnection(), /* isEmpty= */ response.brokers().isEmpty());
       return;
     }
     // A response with topics lists failed brokers to librdkafka.
-    monitor.recordBrokerList(/* isEmpty= */ false);
+    EmptyBrokerListMonitor.recordBrokerList(loop, request.getConnection(), /* isEmpty= */ false);
     var key =
         new MetadataCache.Key(
             data,
