@@ -1,12 +1,12 @@
 package io.verdict.bench.load;
 
-import io.verdict.client.kafka.ConsumerDefaults;
 import io.verdict.bench.load.ControlMessage.ConsumerTask;
 import io.verdict.bench.load.ControlMessage.PartitionStart;
 import io.verdict.bench.workload.Payloads;
 import io.verdict.bench.workload.Workload;
 import io.verdict.bench.workload.Workload.ConsumerMode;
 import io.verdict.bench.workload.Workload.Topic;
+import io.verdict.client.kafka.ConsumerDefaults;
 import io.verdict.testkit.history.Event;
 import io.verdict.testkit.history.Event.Delivery;
 import io.verdict.testkit.history.Event.Seek;

@@ -22,7 +22,8 @@ final class OffsetGroups {
     return openConsumer(source, groupId, RANGE_STORE_SUFFIX);
   }
 
-  private static Consumer<?, ?> openConsumer(KafkaProperties source, String groupId, String suffix) {
+  private static Consumer<?, ?> openConsumer(
+      KafkaProperties source, String groupId, String suffix) {
     Map<String, Object> properties = source.getConnectionProperties();
     properties.putAll(ConsumerDefaults.resolveSettings(source.toMap()));
     properties.computeIfPresent("client.id", (name, clientId) -> clientId + suffix);

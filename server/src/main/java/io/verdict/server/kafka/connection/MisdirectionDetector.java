@@ -1,8 +1,7 @@
 package io.verdict.server.kafka.connection;
 
-import com.google.common.collect.EnumMultiset;
-import com.google.common.collect.Multiset;
 import java.nio.ByteBuffer;
+import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -58,7 +57,7 @@ final class MisdirectionDetector {
     if (response.remaining() > MAX_SAMPLE_BYTES) {
       return false;
     }
-    Multiset<Errors> errors = EnumMultiset.create(Errors.class);
+    Set<Errors> errors = EnumSet.noneOf(Errors.class);
     try {
       ByteBuffer input = response.duplicate();
       ResponseHeader.parse(input, request.apiKey().responseHeaderVersion(request.apiVersion()));
@@ -76,10 +75,11 @@ final class MisdirectionDetector {
     return !errors.contains(Errors.NONE) && REFUSALS.stream().anyMatch(errors::contains);
   }
 
-  private static void collectErrors(@Nullable Object value, Multiset<Errors> errors) {
+  /** Stops at the first element with a success, which a usual response has at its start. */
+  private static void collectErrors(@Nullable Object value, Set<Errors> errors) {
     if (value instanceof Object[] elements) {
-      for (Object element : elements) {
-        collectErrors(element, errors);
+      for (int index = 0; index < elements.length && !errors.contains(Errors.NONE); index++) {
+        collectErrors(elements[index], errors);
       }
     } else if (value instanceof Struct struct) {
       for (BoundField field : struct.schema().fields()) {

@@ -69,7 +69,8 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
     if (!isCacheable(data)) {
       MetadataResponseData response = createResponse(request, data, reachability, proxyId);
       request.sendResponse(response);
-      EmptyBrokerListMonitor.recordBrokerList(loop, request.getConnection(), /* isEmpty= */ response.brokers().isEmpty());
+      EmptyBrokerListMonitor.recordBrokerList(
+          loop, request.getConnection(), /* isEmpty= */ response.brokers().isEmpty());
       return;
     }
     // A response with topics lists failed brokers to librdkafka.
