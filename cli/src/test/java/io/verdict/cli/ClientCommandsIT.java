@@ -118,21 +118,23 @@ class ClientCommandsIT {
     }
   }
 
+  /** A limit: a handle needs the cluster id, which only a node can supply. */
   @Test
-  @ExpectedToFail(
-      value = "unknown-without-handle: a handle needs the cluster id",
-      withExceptions = MultipleFailuresError.class)
-  void givesAHandleForAKeyIfNoProducerOpens() throws IOException {
-    String output =
+  void resolvesTheKeyOfACommitThatReachedNoNodeAndHasNoHandle() throws IOException {
+    CommandResult result =
         TestCluster.runCommand(
-                "txn",
-                "commit",
-                "--key=early",
-                "--record=orders:k:v",
-                "--bootstrap-server=127.0.0.1:" + FreePorts.reserveRange(1))
-            .output();
+            "txn",
+            "commit",
+            "--key=early",
+            "--record=orders:k:v",
+            "--bootstrap-server=127.0.0.1:" + FreePorts.reserveRange(1));
+    assertThat(result.exitCode()).isEqualTo(ExitCode.UNKNOWN);
+    assertThat(result.output()).contains("UNKNOWN").doesNotContain("key1-");
 
-    assertAll(() -> assertThat(output).contains("UNKNOWN", "key1-"));
+    runJson(ExitCode.ABORTED, "txn resolve --key early");
+
+    JsonNode late = runJson(ExitCode.ABORTED, "txn commit --key early --record orders:k:v");
+    assertThat(late.get("reason").asText()).isEqualTo("KEY_CLOSED");
   }
 
   @Test

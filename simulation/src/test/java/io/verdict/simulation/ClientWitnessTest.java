@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import io.verdict.client.Aborted;
+import io.verdict.client.VerdictProducer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -93,25 +95,29 @@ class ClientWitnessTest {
     assertThat(clients.getLoss()).isEqualTo(ClusterLoss.NONE);
   }
 
+  /** A limit of the fault model: without a witness, a rollback is identical to a restart. */
   @Test
-  @ExpectedToFail(
-      value = "known-plain-rollback: without a witness, a rollback is identical to a restart",
-      withExceptions = MultipleFailuresError.class)
-  void lostCommitIsNotAbortedWithoutAWitness() {
+  void lostCommitIsAbortedAfterARollbackWithoutAWitness() {
     var producer = clients.openProducer(null);
-    ClusterCopy copies = ClusterCopy.copyNodes(scenario);
-    isolateOtherClients();
-    startNodes();
-    Handle handle = clients.commitNewKey(producer, "order");
-    clients.killProcess();
+    Handle handle = loseCommitWithoutAWitness(producer, ClusterCopy.copyNodes(scenario));
 
-    copies.replaceDisks(cluster.nodes);
-    startNodes();
+    OutcomeClients observer = new OutcomeClients(scenario);
+    assertThat(observer.resolveHandle(handle)).isInstanceOf(Aborted.class);
+    observer.commitNewKey(observer.openProducer(null), "order");
+  }
 
-    var outcome = new OutcomeClients(scenario).admin.resolveOutcomeAsync(handle);
-    scenario.waitUntil(Duration.ofSeconds(30), outcome::isDone);
-    var actual = outcome.isCompletedExceptionally() || outcome.join() instanceof Committed;
-    assertAll(() -> assertThat(actual).isTrue());
+  @Test
+  void lostCommitIsReportedAfterARestoreWithoutAWitness() throws IOException {
+    var producer = clients.openProducer(null);
+    Handle handle =
+        loseCommitWithoutAWitness(producer, ClusterCopy.createBackup(scenario, clients.getNow()));
+
+    OutcomeClients observer = new OutcomeClients(scenario);
+    observer.assertError(observer.admin.resolveOutcomeAsync(handle), ErrorCode.OUTCOME_LOST);
+    assertThat(observer.commitKey(observer.openProducer(null), "order", null))
+        .isInstanceOfSatisfying(
+            Unknown.class,
+            unknown -> assertThat(unknown.reason()).isEqualTo(Unknown.Reason.OUTCOME_LOST));
   }
 
   @Test
@@ -136,6 +142,18 @@ class ClientWitnessTest {
 
     var actual = clients.waitFor(clients.admin.listTopicsAsync());
     assertAll(() -> assertThat(actual).noneMatch(name -> name.startsWith("lost-")));
+  }
+
+  private Handle loseCommitWithoutAWitness(
+      VerdictProducer<String, String> producer, ClusterCopy copies) {
+    isolateOtherClients();
+    startNodes();
+    Handle handle = clients.commitNewKey(producer, "order");
+    clients.killProcess();
+
+    copies.replaceDisks(cluster.nodes);
+    startNodes();
+    return handle;
   }
 
   /** The scenario's own clients would be witnesses too. */

@@ -23,6 +23,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -194,11 +195,10 @@ class ConflictingHistoryTest {
     assertThat(restoredNodes).allMatch(SimulatedNode::isServing);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "isolated-late-brokers-acknowledge-writes: a restore looks like a controller outage",
-      withExceptions = MultipleFailuresError.class)
-  void isolatedBrokersThatMissedTheRestoreAcknowledgeNothing() {
+  /** A limit of the fault model: to running brokers, a restore looks like a controller outage. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void isolatedBrokersAcknowledgeWritesAfterARestoreUnlessTheyWereStopped(boolean areStopped) {
     int groupId = cluster.getMetadata().getTopic("outcomes").groupIds()[0];
     SimulatedNode leader = cluster.findLeader(groupId);
     List<SimulatedNode> lateNodes = cluster.getHosts(groupId);
@@ -208,19 +208,23 @@ class ConflictingHistoryTest {
     scenario.network.partitionHosts(
         lateNodes.stream().map(SimulatedNode::getHost).toList(),
         restoredNodes.stream().map(SimulatedNode::getHost).toList());
+    if (areStopped) {
+      lateNodes.forEach(SimulatedNode::killProcess);
+    }
     backup.replaceDisks(restoredNodes);
-    startNodes(restoredNodes);
+    startNodes(cluster.nodes);
 
-    Errors error =
-        new BlockingKafkaClient(scenario, /* isJava= */ true)
-            .callNode(
-                leader,
-                KafkaRequests.createProduce(
-                    null,
-                    new TopicPartition("outcomes", 0),
-                    MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]))));
-
-    assertAll(() -> assertThat(error).isNotEqualTo(Errors.NONE));
+    if (areStopped) {
+      assertThat(lateNodes).allMatch(SimulatedNode::isAlive).noneMatch(SimulatedNode::isServing);
+    } else {
+      ProduceRequestData request =
+          KafkaRequests.createProduce(
+              null,
+              new TopicPartition("outcomes", 0),
+              MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1])));
+      assertThat(new BlockingKafkaClient(scenario, /* isJava= */ true).callNode(leader, request))
+          .isEqualTo(Errors.NONE);
+    }
   }
 
   @Test

@@ -120,12 +120,12 @@ class KafkaProxyTest {
     assertThat(client.listLeaderIdsByPartition()).isEqualTo(expectedIds);
   }
 
-  /** kafkajs retries a call only at the brokers that have not answered it. */
+  /**
+   * A limit: kafkajs retries a call only at the brokers that have not answered it. A call to one
+   * partition has no other broker, so its retry is always sent.
+   */
   @Test
-  @ExpectedToFail(
-      value = "kafkajs-drops-records-at-version-3: there is no proxy beside an old broker",
-      withExceptions = MultipleFailuresError.class)
-  void namesNoBrokerThatHasAnsweredForARetryWhileABrokerMayBeUnableToForward() {
+  void onlyACallToOnePartitionIsSafeWhileABrokerMayBeUnableToForward() {
     startClusterWithBrokerOfUnknownRelease();
     List<Integer> firstLeaderIds = client.listLeaderIdsByPartition();
     int drainedId = firstLeaderIds.get(0);
@@ -140,8 +140,11 @@ class KafkaProxyTest {
             .filter(index -> firstLeaderIds.get(index) == drainedId)
             .mapToObj(laterLeaderIds::get)
             .toList();
-    assertThat(retryIds).doesNotContain(-1).anyMatch(id -> id != drainedId);
-    assertAll(() -> assertThat(retryIds).noneMatch(answeringIds::contains));
+    assertThat(retryIds).doesNotContain(-1).containsAnyElementsOf(answeringIds);
+
+    client = new Client(scenario.cluster.nodes.get(laterLeaderIds.get(PARTITION.partition())));
+    assertThat(getError(client.exchangeRequest(createProduce("a")))).isEqualTo(Errors.NONE);
+    assertThat(readValues()).containsExactly("a");
   }
 
   /** Otherwise the retry of the call's other parts would skip this broker. */

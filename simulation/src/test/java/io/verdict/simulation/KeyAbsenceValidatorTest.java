@@ -154,6 +154,23 @@ class KeyAbsenceValidatorTest {
     assertAll(() -> assertThat(actual).isInstanceOf(Committed.class));
   }
 
+  /** A limit of the fault model: no trusted clock measures a power failure of every node. */
+  @Test
+  void keyThatAPowerFailureHasAgedCommitsAfterTheLossIsAcknowledged() throws IOException {
+    startCluster(Duration.ofDays(1), Duration.ofHours(1));
+    ClusterCopy.createBackup(scenario, clients.getNow()).replaceDisks(scenario.cluster.nodes);
+    stopNodesFor(Duration.ZERO);
+    Instant keyTime = clients.getNow();
+
+    scenario.cluster.nodes.forEach(SimulatedNode::losePower);
+    stopNodesFor(Duration.ofMinutes(1));
+
+    var reopened = clients.openProducer(null);
+    clients.assertWithheld(reopened, "new", keyTime, ErrorCode.OUTCOME_LOST);
+    clients.acknowledgeLoss(clients.getLoss());
+    clients.commitNewKey(reopened, "new");
+  }
+
   @Test
   @ExpectedToFail(
       value = "outage-ages-keys: a running controller does not log the length of a quorum loss",

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.BeforeEach;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,16 +41,18 @@ class NativeTransactionTimeoutTest {
     assertThat(commitTransaction(transaction)).isInstanceOf(Committed.class);
   }
 
+  /** A limit: a producer cannot tell an outage from its own isolation, which must count. */
   @Test
-  @ExpectedToFail(
-      value = "outage-counts-towards-native-timeout: the producer's deadline is fixed",
-      withExceptions = MultipleFailuresError.class)
-  void commitsAfterAnOutageBeyondItsTimeout() {
-    Transaction transaction = clients.flushTransaction(producer);
+  void commitsAfterALongOutageOnlyWithALongerTimeout() {
+    var longTimeoutProducer =
+        clients.openProducerWithSettings(Map.of("transaction.timeout.ms", 120_000));
+    Transaction expiring = clients.flushTransaction(producer);
+    Transaction surviving = clients.flushTransaction(longTimeoutProducer);
     stopMajority(scenario.cluster.controllers, ofSeconds(90));
 
-    var actual = commitTransaction(transaction);
-    assertAll(() -> assertThat(actual).isInstanceOf(Committed.class));
+    assertTimedOut(expiring);
+    assertThat(clients.waitFor(longTimeoutProducer.commitTransactionAsync(surviving)))
+        .isInstanceOf(Committed.class);
   }
 
   @Test

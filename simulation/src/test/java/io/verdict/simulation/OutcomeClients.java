@@ -77,10 +77,13 @@ final class OutcomeClients {
   }
 
   VerdictProducer<String, String> openProducer(@Nullable String transactionalId) {
+    return openProducerWithSettings(
+        transactionalId == null ? Map.of() : Map.of("transactional.id", transactionalId));
+  }
+
+  VerdictProducer<String, String> openProducerWithSettings(Map<String, Object> settings) {
     Map<String, Object> config = scenario.cluster.createClientConfig();
-    if (transactionalId != null) {
-      config.put("transactional.id", transactionalId);
-    }
+    config.putAll(settings);
     return waitFor(
         VerdictProducer.openAsync(config, new StringSerializer(), new StringSerializer(), loop));
   }

@@ -94,6 +94,11 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     }
 
     assertThat(errors).filteredOn(Errors.NONE::equals).hasSizeGreaterThan(2);
+    assertThat(errors)
+        .isSubsetOf(Errors.NONE, Errors.COORDINATOR_LOAD_IN_PROGRESS)
+        .as("the retry of each refused commit succeeds")
+        .doesNotContainSequence(
+            Errors.COORDINATOR_LOAD_IN_PROGRESS, Errors.COORDINATOR_LOAD_IN_PROGRESS);
     assertThat(otherErrors).hasSizeGreaterThan(2).containsOnly(Errors.NONE);
   }
 
@@ -102,6 +107,7 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     BlockingKafkaClient other = new BlockingKafkaClient(scenario, /* isJava= */ true);
     commitOffset(other);
     SimulatedSocket socket = connectToCoordinator("apache-kafka-java");
+    errors.clear();
 
     for (int offset = 1; offset <= 100; offset++) {
       commitOffset(other);
@@ -110,6 +116,11 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
       }
       scenario.runFor(Duration.ofMillis(100));
     }
+
+    assertThat(errors).hasSize(100).isSubsetOf(Errors.NONE, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, 101));
+    assertThat(awaitLastError()).as("a retry before the other's commit").isEqualTo(Errors.NONE);
+    assertThat(fetchOffset(other)).isEqualTo(101);
 
     commitOffset(other);
     assertThat(fetchOffset(other)).isZero();
@@ -137,8 +148,10 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     assertThat(errors)
         .filteredOn(error -> error != Errors.NONE)
         .isSubsetOf(Errors.COORDINATOR_LOAD_IN_PROGRESS)
-        .hasSizeLessThanOrEqualTo(maxErrorCount)
-        .isSubsetOf(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        .hasSizeLessThanOrEqualTo(maxErrorCount);
+    assertThat(errors.subList(errors.size() - 30, errors.size()))
+        .as("the commits that follow no commit of the other client")
+        .containsOnly(Errors.NONE);
     assertThat(fetchOffset(other)).isEqualTo(100);
   }
 

@@ -9,6 +9,8 @@ import io.verdict.client.Transaction;
 import io.verdict.client.VerdictProducer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.Map;
+import io.verdict.client.Unknown;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -17,30 +19,33 @@ import org.opentest4j.MultipleFailuresError;
 class StarvedProducerTest {
   @Test
   void answersInTimeAfterAShortStarvation() {
-    assertThat(runCommitForTenSeconds(ofMillis(900))).isCompleted();
+    assertThat(runCommitForTenSeconds(Map.of(), ofMillis(8_900), ofMillis(900))).isCompleted();
   }
 
+  /** A limit: the default timeout leaves a margin of 1 s. */
   @Test
-  @ExpectedToFail(
-      value = "late-answers-without-cpu: the timeout leaves a margin of 1 s",
-      withExceptions = MultipleFailuresError.class)
-  void answersInTimeAfterALongStarvation() {
-    var actual = runCommitForTenSeconds(ofMillis(1_500));
-    assertAll(() -> assertThat(actual).isCompleted());
+  void answersInTimeAfterALongStarvationOnlyWithALowerTimeout() {
+    assertThat(runCommitForTenSeconds(Map.of(), ofMillis(8_900), ofMillis(1_500))).isNotDone();
+
+    assertThat(
+            runCommitForTenSeconds(
+                Map.of("commit.timeout.ms", 8_000), ofMillis(7_900), ofMillis(1_500)))
+        .isCompletedWithValueMatching(Unknown.class::isInstance);
   }
 
-  private static CompletableFuture<Outcome> runCommitForTenSeconds(Duration starvationDuration) {
+  private static CompletableFuture<Outcome> runCommitForTenSeconds(
+      Map<String, Object> settings, Duration starvationStart, Duration starvationDuration) {
     Scenario scenario = Scenario.startCluster(3, 3, 1);
     OutcomeClients clients = new OutcomeClients(scenario);
     clients.createTopic();
-    VerdictProducer<String, String> producer = clients.openProducer(null);
+    VerdictProducer<String, String> producer = clients.openProducerWithSettings(settings);
     Transaction transaction = clients.flushTransaction(producer);
     scenario.cluster.controllers.forEach(node -> node.getProcess().pause());
 
     CompletableFuture<Outcome> commit = producer.commitTransactionAsync(transaction);
-    scenario.runFor(ofMillis(8_900));
+    scenario.runFor(starvationStart);
     clients.pauseProcess(starvationDuration);
-    scenario.runFor(ofMillis(1_100));
+    scenario.runFor(ofMillis(10_000).minus(starvationStart));
     return commit;
   }
 }

@@ -227,15 +227,28 @@ class AtMostOnceConsumerTest {
     assertThat(isStoppedForACutover(openConsumer(0, "a"))).isFalse();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "without the header, such a record equals one of an application's producer",
-      withExceptions = AssertionFailedError.class)
-  void stopsANewGroupIfAMirrorWithoutTheHeaderCopiesOnlyNewerRecords() {
+  /** A limit: without the header, such a record equals one of an application's producer. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsANewGroupAtANewerMirroredRecordOnlyIfItHasTheHeader(boolean hasHeader) {
     foundCluster(100_000, 200_000);
     timestamp = 300_000;
+    if (hasHeader) {
+      headers.add(CutoverCheck.MIRRORED_HEADER, null);
+    }
 
-    assertThat(isStoppedForACutover(openConsumer(0, "mirrored"))).isTrue();
+    assertThat(isStoppedForACutover(openConsumer(0, "mirrored"))).isEqualTo(hasHeader);
+  }
+
+  @Test
+  void skipsANewerMirroredRecordWithoutTheHeaderAfterADeclaration() {
+    foundCluster(100_000, 200_000);
+    timestamp = 300_000;
+    declareCutover(1);
+
+    finishPoll(openConsumer(0, "mirrored", "new"));
+
+    assertThat(calls).containsExactly("process new");
   }
 
   @Test

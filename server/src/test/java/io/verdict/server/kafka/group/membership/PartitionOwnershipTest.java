@@ -126,21 +126,20 @@ class PartitionOwnershipTest {
     assertThat(commitOffset(slow, 6)).isEqualTo(Errors.ILLEGAL_GENERATION);
   }
 
+  /** A limit: with the new epoch, these are also the requests of a resubscription and a seek. */
   @Test
-  @ExpectedToFail(
-      value = "a poll timeout after a refusal sends the requests of a resubscription",
-      withExceptions = MultipleFailuresError.class)
-  void refusesPrefetchedInputAfterASecondPollTimeout() {
+  void refusesPrefetchedInputAfterASecondPollTimeoutOnlyWithThePollsGroupMetadata() {
     fixture.clientSoftwareName = "apache-kafka-java";
     sendHeartbeat(createHeartbeat(joinGroup("slow")).setMemberEpoch(-1));
-    Member slow = joinGroup("slow");
-    assertThat(commitOffset(slow, 6)).isEqualTo(Errors.ILLEGAL_GENERATION);
-    sendHeartbeat(createHeartbeat(slow).setMemberEpoch(-1));
+    Member atPoll = joinGroup("slow");
+    assertThat(commitOffset(atPoll, 6)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    sendHeartbeat(createHeartbeat(atPoll).setMemberEpoch(-1));
     assertThat(commitOffset(Member.NONE, 20)).isEqualTo(Errors.NONE);
 
-    Errors error = commitOffset(joinGroup("slow"), 7);
+    Member atCommit = joinGroup("slow");
 
-    assertAll(() -> assertThat(error).isEqualTo(Errors.ILLEGAL_GENERATION));
+    assertThat(commitOffset(atPoll, 7)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    assertThat(commitOffset(atCommit, 7)).isEqualTo(Errors.NONE);
   }
 
   @Test
