@@ -28,4 +28,4 @@ so one refuses its part of a call after the proxy has answered another. If only 
 **Failed attempt:** proxies first began when the last broker of 0.3 stopped. The calls that this stop failed were then retried at a proxy that had answered. Without a guard, that step lost 74 and 53 records, and every variant wrote 5 to 19 idempotent records twice.
 
 The remedy remains one partition per call during that upgrade. An upgrade from 0.4 at cluster version 4 keeps the proxy throughout.
-The expected failure is `KafkaProxyTest.namesNoBrokerThatHasAnsweredForARetryWhileABrokerMayBeUnableToForward`.
+It is a limit, since [an independent review](../../experiments/review-of-unfixable-issues.md) found no fix either.

@@ -29,6 +29,6 @@ longer outage. The first history requires `ABORTED`, and the second forbids it. 
 because the handle exists before the commit. Declaring a loss at every full restart would withhold final answers after
 each power failure. So only state outside the nodes can tell the two apart.
 
-`ClientWitnessTest.lostCommitIsNotAbortedWithoutAWitness` is expected to fail, and the original script still fails for
+It is a limit, since [an independent review](../../experiments/review-of-unfixable-issues.md) found no fix either. The original script still fails for
 this half. Stock Kafka clients, HTTP callers and native clients before 0.3 are no witnesses. A client also proves nothing
 to a node that did not start between the copy and the rollback, which includes copies of running nodes.

@@ -5,4 +5,4 @@
 - **Cause, inferred:** the producer ends a call after 9 s without any node, so its own threads or their callbacks were delayed by over 1 s. The runs were not profiled.
 - **Tried:** [exempting the timer](../../decisions/overload.md#late-calls-on-a-supplied-loop) from the event loop's budget, and `CallWatchdog`, which ends overdue calls on other threads after 9.2 s.
   Both are kept, and cover a blocked or busy loop. No code can return from a process that gets no CPU. A shorter default timeout would only widen the margin, and cause more `UNKNOWN` answers.
-- **Test:** `StarvedProducerTest.answersInTimeAfterALongStarvation`, expected to fail, models the starvation as one pause.
+- **Test:** `StarvedProducerTest` models the starvation as one pause. It is a limit, since [an independent review](../../experiments/review-of-unfixable-issues.md) found no fix either.

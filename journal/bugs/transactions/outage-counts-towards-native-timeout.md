@@ -17,4 +17,4 @@
 - **Cost:** as in release 0.2, a native transaction that stays open through a long outage aborts, and the application repeats it.
 - **Tests:** `NativeTransactionTimeoutTest.includesAnIsolationOfTheProducer`, and three cases that required the extension and now require the abort.
   `CorruptedHistoryTest.detectsAnExpiredCommitAfterAnOutage` and `detectsAnExpiredCommitDuringAnOutage` cover each kind of outage. All failed before the revert.
-  `commitsAfterAnOutageBeyondItsTimeout` is expected to fail.
+  It is now a limit, since [an independent review](../../experiments/review-of-unfixable-issues.md) found no fix either.

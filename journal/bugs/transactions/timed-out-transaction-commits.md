@@ -18,3 +18,4 @@ It stays `OPEN` until it is resolved or its epoch closes (`NativeTransactionTime
 No fix keeps the other promises. `beginTransaction` sends nothing, so the nodes receive the same messages whether the producer began the transaction
 long ago and crashed, or is cut off and began it just before with a longer or suspended timeout. The second transaction can still commit. So `ABORTED` would
 either change later or abort a live transaction, and a status request decides nothing.
+But [an independent review](../../experiments/review-of-unfixable-issues.md) refuted this: the handle could carry the deadline.

@@ -10,7 +10,7 @@
 
 ## Open
 
-- **No node answers** (`ClientCommandsIT.givesAHandleForAKeyIfNoProducerOpens`, expected to fail). No fix exists: the command's state is the same whichever cluster it was meant for,
+- **No node answers**. No fix exists, as [an independent review](../../experiments/review-of-unfixable-issues.md) confirmed: the command's state is the same whichever cluster it was meant for,
   so either every cluster accepts its handle or none does. In the first case the wrong cluster answers `ABORTED` for a committed order, where promise 2 requires an error.
 - **The log time 0** gets `EXPIRED` if the cluster ever had a key retention, as an independent reviewer showed after an upgrade from 0.1, and `OUTCOME_LOST` after any restore or recovery, where resolving the key gets an answer. A wall-clock time in the handle
   was rejected, because a fast clock would turn a lost or expired commit into `ABORTED`.

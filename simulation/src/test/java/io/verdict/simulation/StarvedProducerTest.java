@@ -2,18 +2,15 @@ package io.verdict.simulation;
 
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.Outcome;
 import io.verdict.client.Transaction;
+import io.verdict.client.Unknown;
 import io.verdict.client.VerdictProducer;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.Map;
-import io.verdict.client.Unknown;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A producer's process gets no CPU from 100 ms before the timeout of an unanswered commit call. */
 class StarvedProducerTest {
@@ -45,7 +42,7 @@ class StarvedProducerTest {
     CompletableFuture<Outcome> commit = producer.commitTransactionAsync(transaction);
     scenario.runFor(starvationStart);
     clients.pauseProcess(starvationDuration);
-    scenario.runFor(ofMillis(10_000).minus(starvationStart));
+    scenario.runFor(Duration.ofSeconds(10).minus(starvationStart));
     return commit;
   }
 }

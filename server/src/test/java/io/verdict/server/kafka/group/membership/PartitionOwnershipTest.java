@@ -3,7 +3,6 @@ package io.verdict.server.kafka.group.membership;
 import static io.verdict.server.kafka.group.GroupFixture.GROUP;
 import static io.verdict.server.kafka.group.GroupFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.server.kafka.group.GroupFixture;
 import io.verdict.server.kafka.group.GroupFixture.KafkaTransaction;
@@ -17,8 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class PartitionOwnershipTest {
   private final GroupFixture fixture = new GroupFixture();
