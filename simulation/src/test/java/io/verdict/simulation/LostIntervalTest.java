@@ -2,7 +2,6 @@ package io.verdict.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
@@ -13,8 +12,6 @@ import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A log can state a time that follows its lost commits, which must not start the lost interval. */
 class LostIntervalTest {
@@ -81,9 +78,6 @@ class LostIntervalTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "lost-interval-omits-lost-commits: the interval is in the controllers' time",
-      withExceptions = MultipleFailuresError.class)
   void coversTheCommitsOfControllersWhoseClocksAreFast() {
     var producer = clients.openProducer(null);
     cluster.controllers.forEach(node -> node.getProcess().stepWallClock(Duration.ofMinutes(5)));
@@ -101,7 +95,8 @@ class LostIntervalTest {
 
     clients.assertError(clients.admin.resolveOutcomeAsync(lost), ErrorCode.OUTCOME_LOST);
     long startMillis = requireNonNull(clients.getLoss().getUnacknowledgedInterval()).startMillis();
-    assertAll(() -> assertThat(startMillis).isLessThanOrEqualTo(commitMillis));
+    assertThat(startMillis).isLessThanOrEqualTo(commitMillis);
+    assertEveryIntervalStartsShortlyBefore(commitMillis);
   }
 
   private void assertEveryIntervalStartsShortlyBefore(long commitMillis) {

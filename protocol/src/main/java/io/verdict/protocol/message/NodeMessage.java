@@ -54,9 +54,13 @@ public sealed interface NodeMessage extends Message {
   record StartupAnswer(@Nullable Founding founding, @Nullable Evidence evidence)
       implements NodeMessage, NodeOnly {}
 
-  /** Reports the sender's synced WAL position, and where it can query the receiver later. */
+  /**
+   * Reports the sender's synced WAL position, and where it can query the receiver later.
+   *
+   * @param wallClockMillis the sender's clock, or 0 before release 0.5
+   */
   @Tag(5)
-  record PositionReport(Address address, long position) implements NodeMessage, NodeOnly {}
+  record PositionReport(Address address, long position, @TaggedField(0) long wallClockMillis) implements NodeMessage, NodeOnly {}
 
   /** Asks a node to confirm that its disk contains what the sender saw in an earlier run. */
   @Tag(6)

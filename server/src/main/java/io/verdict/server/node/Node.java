@@ -49,6 +49,7 @@ import io.verdict.server.recovery.rollback.PositionStore;
 import io.verdict.server.recovery.rollback.RollbackDetector;
 import io.verdict.server.recovery.rollback.RollbackReporter;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.PeerClocks;
 import io.verdict.server.runtime.LoopWatchdog;
 import io.verdict.server.runtime.MessageDispatcher;
 import io.verdict.server.runtime.NodeMemory;
@@ -91,6 +92,7 @@ public final class Node {
   private final PointTracker.Point storedBackupPoint;
   private final FailedBrokers failedBrokers = new FailedBrokers();
   private final NodeMemory memory;
+  private final PeerClocks peerClocks = new PeerClocks();
   private final BrokerNode brokerNode;
   private final KafkaNode kafkaNode;
   private final GroupNode groupNode;
@@ -315,7 +317,7 @@ public final class Node {
     }
     LoopContext context =
         LoopContext.create(
-            identity, loop, loopIndex, loops.size(), dispatcher, cluster, authorizer, memory);
+            identity, loop, loopIndex, loops.size(), dispatcher, cluster, authorizer, memory, peerClocks);
 
     context.load().startSampling();
     DiscoveryHandler.register(context);

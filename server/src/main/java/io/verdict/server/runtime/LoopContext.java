@@ -17,6 +17,7 @@ public record LoopContext(
     Authorizer authorizer,
     LoopMetrics metrics,
     NodeMemory memory,
+    PeerClocks peerClocks,
     LoopLoad load,
     BackgroundQueue background) {
   /** Creates the metrics, the load measurement and the background queue of {@code loop}. */
@@ -28,7 +29,8 @@ public record LoopContext(
       MessageDispatcher dispatcher,
       ClusterView cluster,
       Authorizer authorizer,
-      NodeMemory memory) {
+      NodeMemory memory,
+      PeerClocks peerClocks) {
     LoopMetrics metrics = new LoopMetrics();
     LoopLoad load =
         new LoopLoad(loop, dispatcher::getMessageCount, metrics.traffic()::getTotalBytes);
@@ -42,6 +44,7 @@ public record LoopContext(
         authorizer,
         metrics,
         memory,
+        peerClocks,
         load,
         new BackgroundQueue(loop, load));
   }

@@ -27,6 +27,7 @@ import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.StateMachine;
 import io.verdict.server.raft.core.RaftHost;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.PeerClocks;
 import io.verdict.server.runtime.MemoryConfig;
 import io.verdict.server.runtime.MessageDispatcher;
 import io.verdict.server.runtime.NodeMemory;
@@ -188,7 +189,7 @@ final class ControllerCluster {
             dispatcher,
             cluster,
             Authorizer.UNRESTRICTED,
-            new NodeMemory(MemoryConfig.DEFAULT));
+            new NodeMemory(MemoryConfig.DEFAULT), new PeerClocks());
     RaftHost host = new RaftHost(context, store, (connection, position) -> {}, RaftConfig.DEFAULT);
     node.hosts[loopIndex] = host;
     DiscoveryHandler.register(context);

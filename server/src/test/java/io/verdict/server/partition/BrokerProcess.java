@@ -21,6 +21,7 @@ import io.verdict.protocol.timing.Timing;
 import io.verdict.server.raft.RaftConfig;
 import io.verdict.server.raft.core.RaftHost;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.PeerClocks;
 import io.verdict.server.runtime.MemoryConfig;
 import io.verdict.server.runtime.MemoryUse;
 import io.verdict.server.runtime.MessageDispatcher;
@@ -169,7 +170,7 @@ public final class BrokerProcess {
       storage.enableCheckpoints();
       LoopContext context =
           LoopContext.create(
-              getIdentity(), loop, 0, 1, dispatcher, this, Authorizer.UNRESTRICTED, memory);
+              getIdentity(), loop, 0, 1, dispatcher, this, Authorizer.UNRESTRICTED, memory, new PeerClocks());
 
       dispatcher.addCloseListener((connection, reason) -> connections.values().remove(connection));
       loop.execute(

@@ -20,6 +20,7 @@ import io.verdict.server.coordinator.format.StateRecord;
 import io.verdict.server.coordinator.store.RequestBudgets;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.PeerClocks;
 import io.verdict.server.runtime.ShardPacketBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -54,6 +55,7 @@ public final class LeaderLog {
   private final DataLossHistory lossHistory;
   private final ClusterMetadata metadata;
   private final EventLoop loop;
+  private final PeerClocks peerClocks;
   private final CoordinatorConfig config;
   private final int nodeId;
   private final long incarnationId;
@@ -66,6 +68,7 @@ public final class LeaderLog {
   private List<Runnable> unconfirmedTasks = new ArrayList<>();
   private long lastEntryLogTimeMillis;
   private long nextWallClockLogTimeMillis;
+  private long loggedWallClockMillis;
   private boolean hasNamedLeader;
   private boolean flushScheduled;
 
@@ -107,6 +110,7 @@ public final class LeaderLog {
     this.incarnationId = context.identity().incarnationId();
     this.budgets = shardBudgets.createChildren();
     this.replica = replica;
+    this.peerClocks = context.peerClocks();
     this.metadata = context.cluster().getMetadata();
     this.loop = context.loop();
 
@@ -383,9 +387,13 @@ public final class LeaderLog {
     }
     endsWithRecords = !batch.records.isEmpty();
     lastEntryLogTimeMillis = getLogTimeMillis();
-    if (lastEntryLogTimeMillis >= nextWallClockLogTimeMillis) {
+    // A lost interval starts at this time, which must not follow a later commit.
+    long wallClockMillis = peerClocks.getSlowestMillis(loop);
+    if (lastEntryLogTimeMillis >= nextWallClockLogTimeMillis
+        || wallClockMillis < loggedWallClockMillis) {
+      loggedWallClockMillis = wallClockMillis;
       nextWallClockLogTimeMillis = lastEntryLogTimeMillis + WALL_CLOCK_INTERVAL_MILLIS;
-      batch.records.add(new StateRecord.SetWallClock(loop.getWallClockMillis()));
+      batch.records.add(new StateRecord.SetWallClock(wallClockMillis));
     }
     if (!hasNamedLeader && metadata.getClusterVersion() >= Versions.V5) {
       hasNamedLeader = true;

@@ -25,6 +25,7 @@ import io.verdict.server.identity.DataDirectory;
 import io.verdict.server.raft.PositionRecorder;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MessageDispatcher;
+import io.verdict.server.runtime.PeerClocks;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -54,6 +55,7 @@ public final class RollbackDetector implements PositionRecorder {
   private static final ThrottledLog REFUSALS = new ThrottledLog(RollbackDetector.class);
 
   private final Clock clock;
+  private final PeerClocks peerClocks;
   private final DataDirectory directory;
   private final MessageDispatcher dispatcher;
   private final PositionStore store;
@@ -79,6 +81,7 @@ public final class RollbackDetector implements PositionRecorder {
       Worker worker,
       Address address) {
     clock = context.loop();
+    peerClocks = context.peerClocks();
     this.directory = directory;
     this.store = store;
     this.worker = worker;
@@ -242,6 +245,9 @@ public final class RollbackDetector implements PositionRecorder {
     directory.admitRun(getNode(connection).incarnationId());
     store.recordAddress(getNode(connection), report.address());
     recordPosition(connection, report.position());
+    if (report.wallClockMillis() != 0) {
+      peerClocks.recordClock(getNode(connection).nodeId(), report.wallClockMillis(), clock);
+    }
   }
 
   private void handleChallenge(Connection connection, PositionChallenge challenge) {
@@ -271,7 +277,7 @@ public final class RollbackDetector implements PositionRecorder {
    */
   private void reportPosition() {
     PositionReport report =
-        new PositionReport(address, directory.getStorage().getSyncedWalPosition());
+        new PositionReport(address, directory.getStorage().getSyncedWalPosition(), clock.getWallClockMillis());
     Map<NodeIdentity, Connection> connectionsByNode = new LinkedHashMap<>();
     for (Map.Entry<Connection, Long> entry : reportedPositions.entrySet()) {
       Connection connection = entry.getKey();
@@ -300,6 +306,7 @@ public final class RollbackDetector implements PositionRecorder {
     for (BrokerMetadata broker : previousBrokers) {
       if (metadata.getBroker(broker.nodeId()) == null) {
         store.removeAddress(broker.nodeId());
+        peerClocks.removeNode(broker.nodeId());
       }
     }
     previousBrokers = List.copyOf(metadata.getBrokers());

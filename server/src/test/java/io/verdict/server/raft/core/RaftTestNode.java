@@ -18,6 +18,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.timing.Timing;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.PeerClocks;
 import io.verdict.server.runtime.MemoryConfig;
 import io.verdict.server.runtime.MessageDispatcher;
 import io.verdict.server.runtime.NodeMemory;
@@ -77,7 +78,7 @@ final class RaftTestNode {
                 dispatcher,
                 pool,
                 Authorizer.UNRESTRICTED,
-                new NodeMemory(MemoryConfig.DEFAULT)),
+                new NodeMemory(MemoryConfig.DEFAULT), new PeerClocks()),
             store,
             (connection, position) ->
                 witnessedPositions.merge(connection.getPeer().node().nodeId(), position, Math::max),
