@@ -11,7 +11,7 @@ another answer, or if the data no longer exists. A case that only lacks an imple
 | Case | Attempted refutation | Why it fails |
 |---|---|---|
 | Every node is rolled back | A client or an external counter could be the witness | Running native clients already are. Without one, the disks and requests equal those of a restart. |
-| A snapshot from the last second | Peers could store the position before the commit is answered | That works, but adds a sequential fsync to every commit, for a disk that loses fsynced writes. This is a choice of cost, not an impossibility. |
+| A snapshot from the last second | Peers could store the position before the commit is answered | That works, but adds a sequential fsync to every commit, for a disk that loses fsynced writes. [A later fix](../bugs/recovery/unwitnessed-rollback.md) needs no fsync, and leaves only the case in which that peer is down. |
 | A lost topic is created again | Every later topic could start after a gap | [That was built](../bugs/recovery/repeated-growth-reuses-offsets.md), and made sarama skip records. The new topic has a new id, as after a deletion. |
 | Isolated brokers run through a restore | Brokers could need a lease | Every longer controller outage would stop all partitions, and the writes before the lease's expiry would still be lost. |
 

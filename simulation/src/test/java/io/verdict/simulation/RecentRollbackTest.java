@@ -2,46 +2,81 @@ package io.verdict.simulation;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.Committed;
 import io.verdict.client.FinalOutcome;
 import io.verdict.client.VerdictProducer;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.NodeMessage.StartupQuery;
 import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
-/** One of the two controllers that stored a commit returns to a snapshot from just before it. */
+/** One of the two replicas that stored a commit returns to a snapshot from just before it. */
 class RecentRollbackTest {
   private final Scenario scenario = Scenario.startCluster(3, 3, 1);
   private final SimulatedCluster cluster = scenario.cluster;
 
   @Test
   void keepsACommitFromOneSecondBeforeTheCrash() {
-    assertThat(resolveAfterRollback(ofSeconds(1))).isInstanceOf(Committed.class);
+    assertThat(resolveAfterRollback(ofSeconds(1), RaftMessage.class)).isInstanceOf(Committed.class);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "unwitnessed-rollback: peers store a node's position up to 1 s later",
-      withExceptions = MultipleFailuresError.class)
   void keepsACommitFromDirectlyBeforeTheCrash() {
-    var actual = resolveAfterRollback(Duration.ZERO);
-    assertAll(() -> assertThat(actual).isInstanceOf(Committed.class));
+    assertThat(resolveAfterRollback(Duration.ZERO, RaftMessage.class))
+        .isInstanceOf(Committed.class);
   }
 
-  /** Kills every process {@code crashDelay} after a commit, and resolves it after the restart. */
-  private FinalOutcome resolveAfterRollback(Duration crashDelay) {
+  @Test
+  void keepsACommitWhileItsWitnessIsStillStarting() {
+    assertThat(resolveAfterRollback(Duration.ZERO, StartupQuery.class))
+        .isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void keepsTheRecordOfACommitFromDirectlyBeforeTheCrash() {
+    int groupId = cluster.getMetadata().getNextGroupId();
+    commitAndRollBack(cluster.brokers, Duration.ZERO, RaftMessage.class);
+    scenario.waitUntilReplicated();
+
+    assertThat(new OutcomeClients(scenario).countRecords(groupId)).isOne();
+  }
+
+  @Test
+  void restartedMajorityResolvesInTimeBesideAVoterThatNeverAnswers() {
+    OutcomeClients clients = new OutcomeClients(scenario);
+    clients.createTopic();
+    TransactionHandle handle = clients.commitNewKey(clients.openProducer(null), "order");
+    cluster.controllers.forEach(SimulatedNode::killProcess);
+    dropMessages(cluster.controllers.get(1), RaftMessage.class);
+    cluster.startNodes();
+
+    var outcome = clients.admin.resolveOutcomeAsync(handle);
+    scenario.waitUntil(ofSeconds(10), outcome::isDone);
+    assertThat(outcome.join()).isInstanceOf(Committed.class);
+  }
+
+  private FinalOutcome resolveAfterRollback(
+      Duration crashDelay, Class<? extends Message> droppedType) {
+    TransactionHandle handle = commitAndRollBack(cluster.controllers, crashDelay, droppedType);
+    return new OutcomeClients(scenario).resolveHandle(handle);
+  }
+
+  /**
+   * Kills every process {@code crashDelay} after a commit, and restarts them. The first of {@code
+   * replicas} is rolled back, the second is the witness, and the third has missed the commit.
+   */
+  private TransactionHandle commitAndRollBack(
+      List<SimulatedNode> replicas, Duration crashDelay, Class<? extends Message> droppedType) {
     OutcomeClients clients = new OutcomeClients(scenario);
     clients.createTopic();
     VerdictProducer<String, String> producer = clients.openProducer(null);
-    SimulatedNode restoredNode = cluster.controllers.get(0);
-    String witnessHost = cluster.controllers.get(1).getHost();
-    cluster.controllers.get(2).killProcess();
+    SimulatedNode restoredNode = replicas.get(0);
+    replicas.get(2).killProcess();
     scenario.runFor(ofSeconds(5));
     SimulatedNode.Backup snapshot = restoredNode.createBackup();
     TransactionHandle handle = clients.commitNewKey(producer, "order");
@@ -52,15 +87,20 @@ class RecentRollbackTest {
     restoredNode.restoreBackup(snapshot);
     scenario.simulation.monitor.resetHistory();
     // The witness answers the startup checks, but misses the first election.
-    scenario.simulation.setInterceptor(
-        (source, target, message) ->
-            message instanceof RaftMessage && source.equals(witnessHost)
-                ? SimulatedNetwork.Interceptor.DROP
-                : 0);
+    dropMessages(replicas.get(1), droppedType);
     cluster.startNodes();
-    scenario.runFor(ofSeconds(5));
+    // A dropped query is repeated only after another 2 s.
+    scenario.runFor(ofSeconds(droppedType == StartupQuery.class ? 3 : 5));
     scenario.simulation.setInterceptor((source, target, message) -> 0);
     cluster.startNodes();
-    return new OutcomeClients(scenario).resolveHandle(handle);
+    return handle;
+  }
+
+  private void dropMessages(SimulatedNode sender, Class<? extends Message> type) {
+    scenario.simulation.setInterceptor(
+        (source, target, message) ->
+            type.isInstance(message) && source.equals(sender.getHost())
+                ? SimulatedNetwork.Interceptor.DROP
+                : 0);
   }
 }

@@ -232,6 +232,8 @@ public sealed interface RaftMessage extends Message.NodeOnly {
    *
    * @param entries all of the voter's entries after the request's {@code lastIndex}, which the
    *     candidate must add to its log before it counts the vote
+   * @param isUnverified whether the voter has not caught up with a leader since its start, so that
+   *     its disk may have lost entries
    */
   @Tag(8)
   record VoteResponse(
@@ -241,7 +243,8 @@ public sealed interface RaftMessage extends Message.NodeOnly {
       boolean preVote,
       boolean granted,
       long walPosition,
-      @TaggedField(0) List<LogEntry> entries)
+      @TaggedField(0) List<LogEntry> entries,
+      @TaggedField(1) boolean isUnverified)
       implements RaftMessage, GroupMessage {}
 
   /**
@@ -275,10 +278,20 @@ public sealed interface RaftMessage extends Message.NodeOnly {
   @Tag(10)
   record Fence(int groupId, long term) implements RaftMessage, GroupMessage {}
 
-  /** Answers {@link Fence}, once the term is synced. */
+  /**
+   * Answers {@link Fence}, once the term is synced.
+   *
+   * @param isUnverified as in {@link VoteResponse}
+   */
   @Tag(11)
   record FenceResponse(
-      int groupId, long term, long generation, long lastIndex, long lastTerm, long walPosition)
+      int groupId,
+      long term,
+      long generation,
+      long lastIndex,
+      long lastTerm,
+      long walPosition,
+      @TaggedField(0) boolean isUnverified)
       implements RaftMessage, GroupMessage {}
 
   /** Asks for entries, for an appointee that lacks them or to repair a corrupt range. */

@@ -132,6 +132,14 @@ public record ReplicationTiming(Timing timing) {
     return 10 * timing.getDurableResponseNanos();
   }
 
+  /**
+   * Returns how long the first election after a restart waits for a voter that runs but does not
+   * answer. That voter may have to finish its start, and to replace a connection.
+   */
+  public long getVoterTimeoutNanos() {
+    return new NodeTiming(timing).getWitnessTimeoutNanos() + getReconnectTimeoutNanos();
+  }
+
   /** Returns how long a replica waits for entries or a snapshot chunk before it asks again. */
   public long getFetchTimeoutNanos() {
     return timing.getDurableResponseNanos();

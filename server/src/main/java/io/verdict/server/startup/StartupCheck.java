@@ -472,6 +472,7 @@ public final class StartupCheck {
         oldCopy = true;
       }
       answeredBy = node;
+      positions.recordStartedRun(node);
       knownDirectoryIds.add(node.directoryId());
       isWitnessed |= answer.evidence() != null;
       reportedHistory = ClusterHistory.createIfJoined(answer.founding(), peerGeneration);

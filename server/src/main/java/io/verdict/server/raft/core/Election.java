@@ -54,6 +54,7 @@ final class Election implements LeaderSelection {
   private final Suspicions suspicions;
   private final List<Integer> rejectingNodeIds = new ArrayList<>();
   private final List<Member> grantingMembers = new ArrayList<>();
+  private final List<Member> verifiedMembers = new ArrayList<>();
   private Phase phase = Phase.IDLE;
   private String reason = "start";
   private long campaignNanos;
@@ -264,6 +265,10 @@ final class Election implements LeaderSelection {
     if (replica.isClosed() || replica.getLeader() != null) {
       return;
     }
+    // A voter that the majority waits for may have failed meanwhile.
+    if (phase != Phase.IDLE && advanceCampaign()) {
+      return;
+    }
     if (replica.getLeaderId() != NO_NODE && checkSuspicions(nowNanos)) {
       requestVotes(/* acceptsEntries= */ true);
     } else if (nowNanos >= campaignNanos) {
@@ -323,9 +328,10 @@ final class Election implements LeaderSelection {
     }
     phase = Phase.PRE_VOTE;
     grantingMembers.clear();
+    verifiedMembers.clear();
     restartTimeout();
     sendRequests(/* acceptsEntries= */ false);
-    countVote(replica.getMember());
+    countOwnVote();
   }
 
   private void requestVotes(boolean acceptsEntries) {
@@ -334,6 +340,7 @@ final class Election implements LeaderSelection {
     replica.startTerm(term, host.getNodeId());
     phase = Phase.VOTE;
     grantingMembers.clear();
+    verifiedMembers.clear();
     rejectingNodeIds.clear();
     requestLastIndex = log.getLastIndex();
     restartTimeout();
@@ -344,7 +351,7 @@ final class Election implements LeaderSelection {
         replica,
         () -> {
           if (phase == Phase.VOTE && replica.getTerm() == term) {
-            countVote(replica.getMember());
+            countOwnVote();
           }
         });
   }
@@ -365,16 +372,37 @@ final class Election implements LeaderSelection {
     }
   }
 
-  private void countVote(Member member) {
+  private void countOwnVote() {
+    countVote(replica.getMember(), log.getRollbackGuard().isVerified());
+  }
+
+  private void countVote(Member member, boolean isVerified) {
     grantingMembers.add(member);
+    if (isVerified) {
+      verifiedMembers.add(member);
+    }
+    advanceCampaign();
+  }
+
+  /** A voter whose log is ahead grants no vote, and so keeps an unverified majority waiting. */
+  private boolean hasSafeMajority() {
+    return log.getRollbackGuard()
+        .hasSafeMajority(
+            replica.getTerm() + (phase == Phase.PRE_VOTE ? 1 : 0),
+            grantingMembers::contains,
+            verifiedMembers::contains,
+            voter -> grantingMembers.stream().anyMatch(other -> other.nodeId() == voter.nodeId()));
+  }
+
+  /** Returns whether the phase has ended. */
+  private boolean advanceCampaign() {
     // Without its own synced vote, a restarted leader could be elected again in the same term.
-    if (!grantingMembers.contains(replica.getMember())
-        || !log.getMembership().hasMajority(grantingMembers::contains)) {
-      return;
+    if (!grantingMembers.contains(replica.getMember()) || !hasSafeMajority()) {
+      return false;
     }
     if (phase == Phase.PRE_VOTE) {
       requestVotes(/* acceptsEntries= */ false);
-      return;
+      return true;
     }
     LOG.info(
         "Elected: groupId={}, term={}, reason={}", replica.getGroupId(), replica.getTerm(), reason);
@@ -384,6 +412,7 @@ final class Election implements LeaderSelection {
     host.countElection();
     replica.becomeLeader();
     log.getStateMachine().onElected();
+    return true;
   }
 
   private void handleVote(Connection connection, int candidateId, Vote request) {
@@ -468,7 +497,8 @@ final class Election implements LeaderSelection {
             preVote,
             granted,
             host.getStore().getSyncedWalPosition(),
-            entries));
+            entries,
+            !log.getRollbackGuard().isVerified()));
   }
 
   private void handleVoteResponse(Connection connection, VoteResponse response) {
@@ -479,7 +509,7 @@ final class Election implements LeaderSelection {
             : phase == Phase.VOTE && response.term() == replica.getTerm();
     if (current && response.granted()) {
       log.mergeEntries(requestLastIndex, response.entries());
-      countVote(Member.createFromPeer(connection, response.generation()));
+      countVote(Member.createFromPeer(connection, response.generation()), !response.isUnverified());
     } else if (current && phase == Phase.VOTE) {
       countRejection(Member.createFromPeer(connection, response.generation()).nodeId());
     }

@@ -67,6 +67,11 @@ final class Follower implements Role {
     addStagedEntries();
     canStage = false;
     isClosed = true;
+    log.getRollbackGuard().restartWait();
+    // Only a commit of its own term shows that the leader knows all earlier ones.
+    if (matchIndex >= leaderCommitIndex && log.getLastTerm() == term) {
+      log.getRollbackGuard().markVerified();
+    }
   }
 
   int getLeaderId() {
@@ -158,6 +163,7 @@ final class Follower implements Role {
     canStage = false;
     boolean isFirstAppend = sequence == 0;
     sequence = append.sequence();
+    leaderCommitIndex = append.commitIndex();
     if (isFirstAppend || !source.equals(connection)) {
       connection = source;
       log.getStateMachine().onLeaderConnection(source);

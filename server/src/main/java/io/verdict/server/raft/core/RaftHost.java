@@ -361,7 +361,7 @@ public final class RaftHost implements ReplicaHost, HealthContext {
           new HeartbeatResponse(
               store.getSyncedWalPosition(), stalled, store.isDiskFull(), heartbeat.sendNanos()));
     } else if (message instanceof HeartbeatResponse response) {
-      peerMonitor.recordResponse(connection, response.sendNanos());
+      peerMonitor.recordResponse(connection, response);
       if (response.diskFull()) {
         fullPeerConnections.add(connection);
       } else {
@@ -550,6 +550,10 @@ public final class RaftHost implements ReplicaHost, HealthContext {
 
   void recordPosition(Connection connection, long walPosition) {
     positionRecorder.recordPosition(connection, walPosition);
+  }
+
+  @Nullable NodeIdentity findStartedRun(int nodeId) {
+    return positionRecorder.findStartedRun(nodeId);
   }
 
   void addUncommittedBytes(long deltaBytes) {

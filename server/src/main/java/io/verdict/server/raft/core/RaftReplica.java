@@ -210,7 +210,8 @@ public final class RaftReplica implements ReplicaContext {
               replicaLog.getGeneration(),
               replicaLog.getLastIndex(),
               replicaLog.getLastTerm(),
-              host.getStore().getSyncedWalPosition()));
+              host.getStore().getSyncedWalPosition(),
+              !replicaLog.getRollbackGuard().isVerified()));
     }
   }
 
@@ -252,6 +253,7 @@ public final class RaftReplica implements ReplicaContext {
   void becomeLeader() {
     endRole();
     transfers.cancelSnapshotDownload();
+    getReplicaLog().getRollbackGuard().markVerified();
     Leader leader = new Leader(host, this);
     role = leader;
     leader.start();

@@ -31,6 +31,7 @@ public final class ReplicaLog implements LogContext {
   private final StateMachine stateMachine;
   private final @Nullable EntryPrefetcher prefetcher;
   private final long generation;
+  private final RollbackGuard rollbackGuard;
 
   /** Also the applied index: entries are applied as soon as they are known to be committed. */
   private long commitIndex;
@@ -78,6 +79,7 @@ public final class ReplicaLog implements LogContext {
     prefetcher = stateMachine instanceof EntryPrefetcher machine ? machine : null;
     SnapshotContent content = SnapshotContent.decode(snapshot);
     generation = content.generation();
+    rollbackGuard = new RollbackGuard(host, this, storage.getGroupId());
     committedMembership = content.membership();
     membership = committedMembership;
     commitIndex = snapshot.index();
@@ -120,6 +122,10 @@ public final class ReplicaLog implements LogContext {
   @Override
   public long getCommitIndex() {
     return commitIndex;
+  }
+
+  RollbackGuard getRollbackGuard() {
+    return rollbackGuard;
   }
 
   long getSyncedIndex() {

@@ -44,6 +44,7 @@ final class Takeover implements Role {
 
     long lastIndex;
     long lastTerm;
+    boolean isVerified;
 
     /** The first index to fetch. */
     long nextIndex;
@@ -89,7 +90,7 @@ final class Takeover implements Role {
   }
 
   void advanceTakeover() {
-    if (isAppointed && termSynced && log.getMembership().hasMajority(this::isFencedAndCovered)) {
+    if (isAppointed && termSynced && hasSafeMajority()) {
       replica.becomeLeader();
       return;
     }
@@ -100,6 +101,23 @@ final class Takeover implements Role {
         fetchEntries(source);
       }
     }
+  }
+
+  private boolean hasSafeMajority() {
+    return log.getRollbackGuard()
+        .hasSafeMajority(
+            replica.getTerm(), this::isFencedAndCovered, this::isVerified, this::hasAnswered);
+  }
+
+  private boolean isVerified(Member voter) {
+    PeerState peer = peers.get(voter.nodeId());
+    return peer == null ? log.getRollbackGuard().isVerified() : peer.isVerified;
+  }
+
+  private boolean hasAnswered(Member voter) {
+    PeerState peer = peers.get(voter.nodeId());
+    return voter.nodeId() == host.getNodeId()
+        || (peer != null && peer.member != null && !isSource(peer));
   }
 
   private boolean isFencedAndCovered(Member voter) {
@@ -151,6 +169,7 @@ final class Takeover implements Role {
       peer.member = Member.createFromPeer(connection, response.generation());
       peer.lastIndex = response.lastIndex();
       peer.lastTerm = response.lastTerm();
+      peer.isVerified = !response.isUnverified();
       FetchedEntries prefetched = peer.prefetched;
       peer.prefetched = null;
       if (prefetched != null
@@ -165,17 +184,21 @@ final class Takeover implements Role {
 
   private @Nullable PeerState findBestSource() {
     return peers.values().stream()
-        .filter(peer -> peer.member != null && !peer.diverged)
-        .filter(peer -> peer.lastIndex > log.getCommitIndex())
-        .filter(peer -> log.compareToEnd(peer.lastIndex, peer.lastTerm) < 0)
+        .filter(this::isSource)
         .max(
             Comparator.<PeerState>comparingLong(peer -> peer.lastTerm)
                 .thenComparingLong(peer -> peer.lastIndex))
         .orElse(null);
   }
 
-  private void fetchEntries(PeerState source) {
+  private boolean isSource(PeerState peer) {
+    return peer.member != null
+        && !peer.diverged
+        && peer.lastIndex > log.getCommitIndex()
+        && log.compareToEnd(peer.lastIndex, peer.lastTerm) < 0;
+  }
 
+  private void fetchEntries(PeerState source) {
     source.nextIndex =
         Math.max(log.getCommitIndex() + 1, Math.min(source.nextIndex, source.lastIndex));
     fetchSource = source;
@@ -221,6 +244,7 @@ final class Takeover implements Role {
         && log.getTerm(previousIndex) == response.previousTerm()) {
       long lastIndex = previousIndex + response.entries().size();
       source.nextIndex = lastIndex + 1;
+      log.getRollbackGuard().restartWait();
       log.mergeEntries(previousIndex, response.entries());
       log.syncEntries();
       log.commitEntries(Math.min(response.commitIndex(), lastIndex));

@@ -2,6 +2,7 @@ package io.verdict.server.raft.health;
 
 import com.google.common.primitives.Longs;
 import io.verdict.protocol.message.RaftMessage.Heartbeat;
+import io.verdict.protocol.message.RaftMessage.HeartbeatResponse;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Versions;
@@ -35,6 +36,8 @@ final class LinkProbe {
   private @Nullable Connection connection;
   private @Nullable NodeIdentity measuredIdentity;
   private boolean hasResponded;
+  private @Nullable NodeIdentity respondedIdentity;
+  private boolean isDiskStalled;
 
   /** When the oldest unanswered heartbeat was sent, or {@link #NONE}. */
   private long pendingNanos = NONE;
@@ -52,6 +55,14 @@ final class LinkProbe {
 
   @Nullable Connection getConnection() {
     return connection;
+  }
+
+  boolean hasResponded(NodeIdentity run) {
+    return respondedIdentity != null && respondedIdentity.incarnationId() == run.incarnationId();
+  }
+
+  boolean isDiskStalled() {
+    return isDiskStalled;
   }
 
   /** A first connection may be slow to open, so silence counts only after a first response. */
@@ -123,9 +134,12 @@ final class LinkProbe {
     lastReceiveNanos = receiveNanos;
   }
 
-  /** {@code sendNanos} is 0 from release 0.3, and then answers all pending heartbeats. */
-  void recordResponse(long sendNanos) {
+  /** Its {@code sendNanos} is 0 from release 0.3, and then answers all pending heartbeats. */
+  void recordResponse(HeartbeatResponse response) {
+    long sendNanos = response.sendNanos();
     hasResponded = true;
+    respondedIdentity = measuredIdentity;
+    isDiskStalled = response.diskStalled();
     if (pendingNanos != NONE) {
       long answeredNanos = sendNanos == 0 ? pendingNanos : sendNanos;
       lastRoundTripNanos = host.getNowNanos() - answeredNanos;

@@ -1,7 +1,9 @@
 package io.verdict.server.raft.health;
 
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.RaftMessage.HeartbeatResponse;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.server.liveness.RecentMaximum;
 import io.verdict.server.raft.context.ReplicaContext;
 import java.util.ArrayList;
@@ -99,14 +101,23 @@ public final class PeerMonitor {
     return 2 * peerIds.stream().filter(this::isSilent).count() <= peerIds.size();
   }
 
+  /** Returns whether {@code run} has answered a probe, and so has finished its start. */
+  public boolean hasResponded(NodeIdentity run) {
+    return getProbes(run.nodeId()).stream().anyMatch(probe -> probe.hasResponded(run));
+  }
+
+  public boolean isDiskStalled(int nodeId) {
+    return getProbes(nodeId).stream().anyMatch(LinkProbe::isDiskStalled);
+  }
+
   public boolean isProbing(Connection connection) {
     return probesByConnection.containsKey(connection);
   }
 
-  public void recordResponse(Connection connection, long sendNanos) {
+  public void recordResponse(Connection connection, HeartbeatResponse response) {
     LinkProbe probe = probesByConnection.get(connection);
     if (probe != null) {
-      probe.recordResponse(sendNanos);
+      probe.recordResponse(response);
     }
   }
 

@@ -33,6 +33,8 @@ public final class PositionStore {
   /** By node id, when any event loop has last reported this node's own position. */
   private final Map<Integer, Long> reportTimesNanos = new TreeMap<>();
 
+  private final Map<Integer, NodeIdentity> startedRunsByNodeId = new TreeMap<>();
+
   private volatile Location location;
   private @Nullable Location storedLocation;
   private boolean dirty;
@@ -68,6 +70,15 @@ public final class PositionStore {
 
   synchronized boolean hasReportedInCurrentRun(int nodeId) {
     return witnessedNodeIds.contains(nodeId);
+  }
+
+  /** Notes a run that has sent this node a startup query, or has answered this node's. */
+  public synchronized void recordStartedRun(NodeIdentity run) {
+    startedRunsByNodeId.put(run.nodeId(), run);
+  }
+
+  synchronized @Nullable NodeIdentity findStartedRun(int nodeId) {
+    return startedRunsByNodeId.get(nodeId);
   }
 
   public synchronized List<Long> listDirectoryIds() {

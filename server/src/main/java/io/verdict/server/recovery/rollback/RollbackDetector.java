@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One event loop's part in detecting disks that were restored from an old copy. It exchanges WAL
@@ -125,6 +126,7 @@ public final class RollbackDetector implements PositionRecorder {
 
   public static void answerQuery(
       Connection connection, DataDirectory directory, PositionStore store) {
+    store.recordStartedRun(getNode(connection));
     sendRestoreNotice(connection, directory, store);
     List<Long> excludedIds = new ArrayList<>(directory.listExcludedRuns());
     excludedIds.addAll(store.listFormerRuns());
@@ -195,6 +197,11 @@ public final class RollbackDetector implements PositionRecorder {
     if (earlierEvidence != null) {
       connection.send(new PositionChallenge(earlierEvidence));
     }
+  }
+
+  @Override
+  public @Nullable NodeIdentity findStartedRun(int nodeId) {
+    return store.findStartedRun(nodeId);
   }
 
   private void addConnection(Connection connection) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.verdict.protocol.message.RaftMessage.Heartbeat;
+import io.verdict.protocol.message.RaftMessage.HeartbeatResponse;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Peer;
@@ -83,7 +84,7 @@ class LinkProbeTest {
           && nowNanos - unansweredSendNanos.getFirst() >= MILLISECONDS.toNanos(roundTripMillis)) {
         long sendNanos = unansweredSendNanos.removeFirst();
         lastReceiveNanos = nowNanos;
-        probe.recordResponse(wireVersion >= Versions.V4 ? sendNanos : 0);
+        probe.recordResponse(new HeartbeatResponse(0, false, false, wireVersion >= Versions.V4 ? sendNanos : 0));
       }
       if (NANOSECONDS.toMillis(nowNanos) % ROUND_MILLIS == 0) {
         probe.runRound(nowNanos);
