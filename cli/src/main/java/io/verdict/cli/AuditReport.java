@@ -3,14 +3,15 @@ package io.verdict.cli;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.AuditMessage.State;
+import io.verdict.server.recovery.plan.Findings;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,10 @@ final class AuditReport {
   private final Set<LostCommit> lostCommits = new LinkedHashSet<>();
   private final List<InterruptedCommit> interruptedCommits = new ArrayList<>();
   private final List<LostOutcome> lostOutcomes = new ArrayList<>();
-  private final transient Map<String, State> lostMarkersByHandle = new HashMap<>();
+
+  /** By handle, and then by the name of an imported topic, or by "" for all other topics. */
+  private final transient Table<String, String, State> lostMarkers = HashBasedTable.create();
+
   private final List<UnreadReplica> unreadReplicas = new ArrayList<>();
 
   private final List<UnverifiedPartition> unverifiedPartitions = new ArrayList<>();
@@ -116,13 +120,19 @@ final class AuditReport {
     interruptedCommits.add(interrupted);
   }
 
-  /** Without a decision, the markers of a transaction can still be compared with each other. */
+  /**
+   * Without a decision, the markers of a transaction can still be compared with each other. Those
+   * of an imported topic precede the recovery that has aborted the transaction elsewhere.
+   */
   synchronized void addLostOutcome(LostOutcome lost) {
-    boolean hasMarker = lost.marker() != State.OPEN;
-    if (hasMarker && lostMarkersByHandle.putIfAbsent(lost.handle(), lost.marker()) == null) {
-      lostOutcomeCount++;
+    String topic = lost.replica().topic();
+    String importedTopic = topic.startsWith(Findings.RECOVERED_TOPIC_PREFIX) ? topic : "";
+    State firstMarker = lostMarkers.get(lost.handle(), importedTopic);
+    if (firstMarker == null && lost.marker() != State.OPEN) {
+      lostMarkers.put(lost.handle(), importedTopic, lost.marker());
+      lostOutcomeCount = lostMarkers.rowKeySet().size();
       lostOutcomes.add(lost);
-    } else if (lostMarkersByHandle.get(lost.handle()) != lost.marker()) {
+    } else if (firstMarker != lost.marker()) {
       addDisagreement(
           new Disagreement(
               lost.replica(),

@@ -29,9 +29,23 @@ class AuditReportTest {
     assertThat(report.getExitCode()).isEqualTo(ExitCode.ERROR);
   }
 
+  @Test
+  void listsTheMarkerOfAnImportedTopicBesideTheAbortOfARecovery() {
+    addLostOutcome("__recovered-1", 4, State.COMMITTED);
+    addLostOutcome(5, State.ABORTED);
+
+    assertThat(report.formatText())
+        .contains("is COMMITTED there, and", "is ABORTED there, and", "a recovery lost: 1.");
+    assertThat(report.getExitCode()).isEqualTo(ExitCode.UNKNOWN);
+  }
+
   private void addLostOutcome(int nodeId, State marker) {
+    addLostOutcome("orders", nodeId, marker);
+  }
+
+  private void addLostOutcome(String topic, int nodeId, State marker) {
     report.addLostOutcome(
         new AuditReport.LostOutcome(
-            new AuditReport.Replica("orders", 0, 100, nodeId), 7, "handle", marker));
+            new AuditReport.Replica(topic, 0, 100, nodeId), 7, "handle", marker));
   }
 }

@@ -23,6 +23,8 @@ public record Findings(
     Map<String, Map<String, String>> suspendedSettings,
     List<UndeliveredBatch> undeliveredBatches,
     List<String> defects) {
+  /** Starts the name of each topic with imported replicas, or with {@code unknownPartitions}. */
+  public static final String RECOVERED_TOPIC_PREFIX = "__recovered-";
 
   /**
    * A group that has lost its majority, and continues from the replica on {@code nodeId}.

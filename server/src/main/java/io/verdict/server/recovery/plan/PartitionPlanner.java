@@ -49,8 +49,6 @@ import java.util.stream.IntStream;
  * Continues the partitions without a majority, and makes the placements follow the stored replicas.
  */
 final class PartitionPlanner {
-  private static final String RECOVERED_TOPIC_PREFIX = "__recovered-";
-
   /**
    * Only a restored directory knows no address, and no node contacts a run from before a backup.
    */
@@ -412,11 +410,11 @@ final class PartitionPlanner {
 
   private TopicMetadata addRecoveredTopic(UUID topicId, int[] groupIds) {
     int number = 1;
-    while (metadata.getTopic(RECOVERED_TOPIC_PREFIX + number) != null) {
+    while (metadata.getTopic(Findings.RECOVERED_TOPIC_PREFIX + number) != null) {
       number++;
     }
     Map<String, String> configs = Map.of("retention.ms", Long.toString(TopicConfig.UNLIMITED));
-    var topic = new TopicMetadata(topicId, RECOVERED_TOPIC_PREFIX + number, groupIds, configs);
+    var topic = new TopicMetadata(topicId, Findings.RECOVERED_TOPIC_PREFIX + number, groupIds, configs);
     draft.addChanges(List.of(new SetTopic(topic)));
     return topic;
   }
