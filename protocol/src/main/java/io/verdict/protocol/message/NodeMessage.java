@@ -60,7 +60,8 @@ public sealed interface NodeMessage extends Message {
    * @param wallClockMillis the sender's clock, or 0 before release 0.5
    */
   @Tag(5)
-  record PositionReport(Address address, long position, @TaggedField(0) long wallClockMillis) implements NodeMessage, NodeOnly {}
+  record PositionReport(Address address, long position, @TaggedField(0) long wallClockMillis)
+      implements NodeMessage, NodeOnly {}
 
   /** Asks a node to confirm that its disk contains what the sender saw in an earlier run. */
   @Tag(6)

@@ -49,10 +49,10 @@ import io.verdict.server.recovery.rollback.PositionStore;
 import io.verdict.server.recovery.rollback.RollbackDetector;
 import io.verdict.server.recovery.rollback.RollbackReporter;
 import io.verdict.server.runtime.LoopContext;
-import io.verdict.server.runtime.PeerClocks;
 import io.verdict.server.runtime.LoopWatchdog;
 import io.verdict.server.runtime.MessageDispatcher;
 import io.verdict.server.runtime.NodeMemory;
+import io.verdict.server.runtime.PeerClocks;
 import io.verdict.server.security.AccessPolicy;
 import io.verdict.server.security.Authorizer;
 import io.verdict.server.security.MessageGuard;
@@ -317,7 +317,15 @@ public final class Node {
     }
     LoopContext context =
         LoopContext.create(
-            identity, loop, loopIndex, loops.size(), dispatcher, cluster, authorizer, memory, peerClocks);
+            identity,
+            loop,
+            loopIndex,
+            loops.size(),
+            dispatcher,
+            cluster,
+            authorizer,
+            memory,
+            peerClocks);
 
     context.load().startSampling();
     DiscoveryHandler.register(context);

@@ -27,10 +27,10 @@ import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.StateMachine;
 import io.verdict.server.raft.core.RaftHost;
 import io.verdict.server.runtime.LoopContext;
-import io.verdict.server.runtime.PeerClocks;
 import io.verdict.server.runtime.MemoryConfig;
 import io.verdict.server.runtime.MessageDispatcher;
 import io.verdict.server.runtime.NodeMemory;
+import io.verdict.server.runtime.PeerClocks;
 import io.verdict.server.security.Authorizer;
 import io.verdict.server.wal.NodeStorage;
 import io.verdict.server.wal.StorageConfig;
@@ -189,7 +189,8 @@ final class ControllerCluster {
             dispatcher,
             cluster,
             Authorizer.UNRESTRICTED,
-            new NodeMemory(MemoryConfig.DEFAULT), new PeerClocks());
+            new NodeMemory(MemoryConfig.DEFAULT),
+            new PeerClocks());
     RaftHost host = new RaftHost(context, store, (connection, position) -> {}, RaftConfig.DEFAULT);
     node.hosts[loopIndex] = host;
     DiscoveryHandler.register(context);

@@ -21,11 +21,11 @@ import io.verdict.protocol.timing.Timing;
 import io.verdict.server.raft.RaftConfig;
 import io.verdict.server.raft.core.RaftHost;
 import io.verdict.server.runtime.LoopContext;
-import io.verdict.server.runtime.PeerClocks;
 import io.verdict.server.runtime.MemoryConfig;
 import io.verdict.server.runtime.MemoryUse;
 import io.verdict.server.runtime.MessageDispatcher;
 import io.verdict.server.runtime.NodeMemory;
+import io.verdict.server.runtime.PeerClocks;
 import io.verdict.server.security.Authorizer;
 import io.verdict.server.wal.NodeStorage;
 import io.verdict.server.wal.StorageConfig;
@@ -170,7 +170,15 @@ public final class BrokerProcess {
       storage.enableCheckpoints();
       LoopContext context =
           LoopContext.create(
-              getIdentity(), loop, 0, 1, dispatcher, this, Authorizer.UNRESTRICTED, memory, new PeerClocks());
+              getIdentity(),
+              loop,
+              0,
+              1,
+              dispatcher,
+              this,
+              Authorizer.UNRESTRICTED,
+              memory,
+              new PeerClocks());
 
       dispatcher.addCloseListener((connection, reason) -> connections.values().remove(connection));
       loop.execute(

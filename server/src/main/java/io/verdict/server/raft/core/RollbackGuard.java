@@ -81,7 +81,8 @@ final class RollbackGuard {
     Connection connection = host.getOpenConnection(voter.nodeId(), groupId);
     return connection == null
         || !Member.createFromPeer(connection, voter.generation()).equals(voter)
-        || host.getPeerMonitor().getSilenceNanos(voter.nodeId()) >= host.getTiming().getBrokerTimeoutNanos()
+        || host.getPeerMonitor().getSilenceNanos(voter.nodeId())
+            >= host.getTiming().getBrokerTimeoutNanos()
         || host.getPeerMonitor().isDiskStalled(voter.nodeId());
   }
 }

@@ -414,7 +414,8 @@ final class PartitionPlanner {
       number++;
     }
     Map<String, String> configs = Map.of("retention.ms", Long.toString(TopicConfig.UNLIMITED));
-    var topic = new TopicMetadata(topicId, Findings.RECOVERED_TOPIC_PREFIX + number, groupIds, configs);
+    var topic =
+        new TopicMetadata(topicId, Findings.RECOVERED_TOPIC_PREFIX + number, groupIds, configs);
     draft.addChanges(List.of(new SetTopic(topic)));
     return topic;
   }

@@ -284,7 +284,8 @@ public final class RollbackDetector implements PositionRecorder {
    */
   private void reportPosition() {
     PositionReport report =
-        new PositionReport(address, directory.getStorage().getSyncedWalPosition(), clock.getWallClockMillis());
+        new PositionReport(
+            address, directory.getStorage().getSyncedWalPosition(), clock.getWallClockMillis());
     Map<NodeIdentity, Connection> connectionsByNode = new LinkedHashMap<>();
     for (Map.Entry<Connection, Long> entry : reportedPositions.entrySet()) {
       Connection connection = entry.getKey();

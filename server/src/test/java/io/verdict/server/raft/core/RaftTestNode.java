@@ -18,10 +18,10 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.timing.Timing;
 import io.verdict.server.runtime.LoopContext;
-import io.verdict.server.runtime.PeerClocks;
 import io.verdict.server.runtime.MemoryConfig;
 import io.verdict.server.runtime.MessageDispatcher;
 import io.verdict.server.runtime.NodeMemory;
+import io.verdict.server.runtime.PeerClocks;
 import io.verdict.server.security.Authorizer;
 import io.verdict.testkit.simulator.SimulatedProcess;
 import java.io.IOException;
@@ -78,7 +78,8 @@ final class RaftTestNode {
                 dispatcher,
                 pool,
                 Authorizer.UNRESTRICTED,
-                new NodeMemory(MemoryConfig.DEFAULT), new PeerClocks()),
+                new NodeMemory(MemoryConfig.DEFAULT),
+                new PeerClocks()),
             store,
             (connection, position) ->
                 witnessedPositions.merge(connection.getPeer().node().nodeId(), position, Math::max),

@@ -84,7 +84,8 @@ class LinkProbeTest {
           && nowNanos - unansweredSendNanos.getFirst() >= MILLISECONDS.toNanos(roundTripMillis)) {
         long sendNanos = unansweredSendNanos.removeFirst();
         lastReceiveNanos = nowNanos;
-        probe.recordResponse(new HeartbeatResponse(0, false, false, wireVersion >= Versions.V4 ? sendNanos : 0));
+        probe.recordResponse(
+            new HeartbeatResponse(0, false, false, wireVersion >= Versions.V4 ? sendNanos : 0));
       }
       if (NANOSECONDS.toMillis(nowNanos) % ROUND_MILLIS == 0) {
         probe.runRound(nowNanos);
