@@ -67,12 +67,12 @@ An independent reviewer repeated these attempts and added three, on paper. The a
 
 | Case | Test |
 |---|---|
-| Every node is rolled back | `BackupIT.restoredClusterKeepsTheBackupAndReportsTheLoss` restores a backup instead. |
+| Every node is rolled back | `BackupIT.restoredClusterKeepsTheBackupAndReportsTheLoss` restores a backup instead. [A later review](../experiments/review-of-unfixable-issues.md) confirmed this case and that of the isolated brokers, and added tests. |
 | A snapshot from the last second | `NodeIdentityTest.raceControllerWithoutItsDataFormsNoMajorityWithALaggingOne` starts the node empty, but with an earlier commit. |
 | A recovered partition lacks committed records | `RecoveryIT.auditReportsACommitWhoseRecordsARecoveryLost` tests both reports. No test covers the reconciliation. |
 | A lost topic is created again | No test covers the remedy. |
 | A transactional id runs through a loss | `LossDeclarationTest.latestTransactionIsLostUntilItsIdOpensAgain` opens the id again, but does not commit with the new producer. |
 | An uninspected broker returns | `MetadataRecoveryTest.keepsUnknownBrokersReplicaDespiteAnOutdatedSurvivor` inspects it. |
 | Excluded controllers return | `ExcludedMajorityTest` tests the refusals, and `RecoveryProcedureTest.excludedControllersHaltWithoutErasingAnything` tests that they halt once they reach a recovered node. |
-| An outage ages keys | `LossDeclarationTest.keyWithoutACreationTimeNeedsTheAcknowledgementOfTheLatestLoss` commits such a key, but not after an outage. |
+| An outage ages keys | `KeyAbsenceValidatorTest.keyThatAPowerFailureHasAgedCommitsAfterTheLossIsAcknowledged`. |
 | Isolated brokers run through a restore | `BackupIT.restoredClusterKeepsTheBackupAndReportsTheLoss` stops every node first. `ConflictingHistoryTest.runningBrokersThatMissedTheRestoreHalt` tests that such brokers halt. |
