@@ -5,6 +5,7 @@ BASE_PORT=${BASE_PORT:-25700} CONTROLLER_COUNT=1 BROKER_COUNT=0 HEAP_SIZE=384m W
 source "$(dirname "$0")/../cluster.sh"
 trap '{ stop_cluster; rm -rf "$WORK_DIRECTORY"; } 2> /dev/null' EXIT
 
+BOOTSTRAP_SERVERS+=,127.0.0.1:$((BASE_PORT + 11))
 report=$(start_cluster warm.up.enable=false)
 echo "Expected: the command times out, and names the missing broker"
 echo "Observed: $report"

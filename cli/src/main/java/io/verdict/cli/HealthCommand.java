@@ -1,6 +1,7 @@
 package io.verdict.cli;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Streams;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictException;
@@ -66,9 +67,17 @@ final class HealthCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + Duration.ofSeconds(waitSeconds).toNanos();
+    int bootstrapCount =
+        (int)
+            Splitter.on(',')
+                .trimResults()
+                .omitEmptyStrings()
+                .splitToStream(client.readProperties().getOrDefault("bootstrap.servers", ""))
+                .distinct()
+                .count();
     try (VerdictAdmin admin = client.openAdmin()) {
       while (true) {
-        Report report = checkHealth(admin);
+        Report report = checkHealth(admin, bootstrapCount);
         if (report.healthy || System.nanoTime() - deadlineNanos >= 0) {
           output.printReport(report, report::formatText);
           return report.healthy ? ExitCode.SUCCESS : ExitCode.ERROR;
@@ -78,10 +87,10 @@ final class HealthCommand implements Callable<Integer> {
     }
   }
 
-  private static Report checkHealth(VerdictAdmin admin) {
+  private static Report checkHealth(VerdictAdmin admin, int bootstrapCount) {
     try {
       ClusterSurvey survey = new SurveyCollector(admin, RESPONSE_TIMEOUT).collectSurvey().join();
-      Diagnosis diagnosis = new Diagnosis(survey);
+      Diagnosis diagnosis = new Diagnosis(survey, bootstrapCount);
       return new Report(
           diagnosis.getStatus(),
           diagnosis.getProblems().stream().map(Problem::message).toList(),

@@ -504,9 +504,8 @@ class HttpIT {
     int descriptorLimit = 1_024;
     int basePort = FreePorts.reserveRange(LocalCluster.Layout.getPortCount(1, 0));
     List<Socket> sockets = new ArrayList<>();
-    // A cluster without a broker is not healthy.
-    var settings = Map.of("event.loop.count", "1", "process.roles", "broker,controller");
-    try (TestCluster limited = TestCluster.createCluster(1, 0, basePort, settings)) {
+    try (TestCluster limited =
+        TestCluster.createCluster(1, 0, basePort, Map.of("event.loop.count", "1"))) {
       LocalNode node = limited.processes().getNode(1);
       Process process = startWithDescriptorLimit(node, descriptorLimit);
       try {

@@ -46,7 +46,8 @@ public sealed interface HealthMessage extends Message {
       @TaggedField(0) @Nullable CertificateStatus certificate,
       @TaggedField(1) @Nullable BackupAge backupAge,
       @TaggedField(2) boolean isFenced,
-      @TaggedField(3) List<BackupAge> backupAges)
+      @TaggedField(3) List<BackupAge> backupAges,
+      @TaggedField(4) boolean hasBrokerRole)
       implements HealthMessage {}
 
   /**

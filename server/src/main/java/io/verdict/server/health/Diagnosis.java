@@ -34,11 +34,16 @@ public final class Diagnosis {
   private final List<Problem> problems = new ArrayList<>();
 
   public Diagnosis(ClusterSurvey survey) {
+    this(survey, /* minNodeCount= */ 0);
+  }
+
+  /** The caller expects {@code minNodeCount} nodes, which the controllers may not know yet. */
+  public Diagnosis(ClusterSurvey survey, int minNodeCount) {
     this.survey = survey;
     cluster = survey.cluster();
     checkFence();
     checkControllers();
-    checkBrokers();
+    checkBrokers(minNodeCount);
     checkControllerLists();
     checkPartitions();
     checkVersion();
@@ -117,7 +122,7 @@ public final class Diagnosis {
   }
 
   /** With brokers of its own, the cluster is in use, and the other nodes are at fault. */
-  private void checkBrokers() {
+  private void checkBrokers(int minNodeCount) {
     List<Integer> nodeIds =
         survey
             .listGroupStates()
@@ -135,11 +140,19 @@ public final class Diagnosis {
                   .formatted(nodeIds)));
     } else if (cluster.hasQuorum()
         && cluster.brokers().isEmpty()
-        && survey.nodes().stream().allMatch(node -> cluster.isController(node.id()))) {
+        && survey.nodes().stream().allMatch(node -> cluster.isController(node.id()))
+        && expectsBroker(minNodeCount)) {
       problems.add(
           new Problem(
               Kind.NO_BROKER, null, "No broker has registered, so no topic can be created."));
     }
+  }
+
+  /** An operator may wait for the controllers' health before starting the first broker. */
+  private boolean expectsBroker(int minNodeCount) {
+    return minNodeCount > cluster.controllers().size()
+        || !findControllers(node -> node.health() != null && node.health().hasBrokerRole())
+            .isEmpty();
   }
 
   /** A leader judges its group's voters by its own list. */

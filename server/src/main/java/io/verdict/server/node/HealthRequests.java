@@ -56,7 +56,8 @@ record HealthRequests(
       int servedPartitionCount,
       List<Integer> relayedNodeIds,
       List<Impairment> impairments,
-      List<OpenTransaction> blockers) {}
+      List<OpenTransaction> blockers,
+      boolean hasBroker) {}
 
   void registerHandlers() {
     LoopContext context = loops.context();
@@ -158,7 +159,8 @@ record HealthRequests(
         servedCount,
         loop.context().cluster().getRelayedNodeIds(),
         loop.raft().getControllerImpairments(),
-        blockers);
+        blockers,
+        broker != null);
   }
 
   private void reportHealth(
@@ -197,6 +199,7 @@ record HealthRequests(
             error == ErrorCode.NONE ? certificateSource.get() : null,
             BackupAge.selectSummary(backupAges).orElse(null),
             loops.context().cluster().getMetadata().isFenced(),
-            backupAges));
+            backupAges,
+            results.stream().anyMatch(LoopHealth::hasBroker)));
   }
 }

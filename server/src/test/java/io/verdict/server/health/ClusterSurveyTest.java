@@ -67,14 +67,15 @@ class ClusterSurveyTest {
   }
 
   @Test
-  void clusterWithoutABrokerIsNotHealthy() {
-    Diagnosis diagnosis =
-        new Diagnosis(createSurvey(2, createNode(1, GroupIds.METADATA, SHARD, 256, 257)));
+  void clusterWithoutABrokerIsNotHealthyIfTheCallerExpectsMoreNodes() {
+    ClusterSurvey survey = createSurvey(2, createNode(1, GroupIds.METADATA, SHARD, 256, 257));
+    Diagnosis diagnosis = new Diagnosis(survey, /* minNodeCount= */ 2);
 
     assertThat(diagnosis.getProblems())
         .extracting(Problem::kind)
         .containsExactly(Problem.Kind.NO_BROKER);
     assertThat(diagnosis.getStatus()).isEqualTo(Problem.Status.DEGRADED);
+    assertThat(new Diagnosis(survey, /* minNodeCount= */ 1).getProblems()).isEmpty();
   }
 
   @Test
