@@ -19,13 +19,18 @@ sleep 1
 rm -rf data1
 mv copy data1
 # Each process waits for the others once it listens, as if they had started at the same speed.
-for id in $CONTROLLER_IDS; do
+for id in $BROKER_IDS $CONTROLLER_IDS; do
   start_node "$id"
   until (: > "/dev/tcp/127.0.0.1/$((BASE_PORT + id))") 2> /dev/null; do sleep 0.05; done
   signal_node STOP "$id"
 done
 kill -CONT "$(get_pid 1)" "$(get_pid 2)" "$(get_pid 3)"
-start_node 11
+# The paused broker prolongs the startup checks to 1 s. Controller 2 answers them, and then starts slowly.
+sleep 0.7
+signal_node STOP 2
+signal_node CONT 11
+sleep 4
+signal_node CONT 2
 sleep 20
 grep -q 'old copy' 1.log && fail_harness "a peer had stored the later position"
 
