@@ -20,6 +20,13 @@ The first table has 9 brokers and a fault of 50 s, with one run per column. A Ja
 
 There, every broker that a consumer has not tried is healthy. With 18 brokers, and partitions on two of the zone's six, it can ask a silent one.
 With dropped packets, the backoffs then took 5 to 13 s for 75 Java consumers, and librdkafka 6 to 13 s for 30.
+Three more such runs had the final Java settings. In the first, one librdkafka consumer took 16.4 s, so the others also had `socket.connection.setup.timeout.ms=2000`. No consumer stalled, but two runs exceeded the script's limit of 15 s.
+
+| Fault | Java: median; longest | librdkafka: longest |
+|---|---|---|
+| Dropped | 5.4; 13.8 s | **16.4 s** |
+| Dropped | 5.2; 13.8 s | 12.1 s |
+| Paused | 5.4; **19.3 s**, for two of 3.9 | 12.8 s |
 
 - **Not a bound:** each further silent choice adds seconds, and the attempts to very many leaders can overlap without a pause. Java 4 then returns to its bootstrap servers after 10 s. A shorter trigger would give up the known brokers too readily.
 - **Cost:** a reconnection takes 1 to 6 s. A response must arrive within 5 s, so `fetch.max.bytes` falls to 1 MiB, from the broker's limit of 8 MiB.

@@ -17,6 +17,6 @@ compaction, the deletion of records and a rebuild from a snapshot, and a full di
 The tester's script still fails, because it deletes too little: with all copies stored, 253 MiB are free, and it expects a commit below the reserve of
 371 MiB. A developer who did not write the fix confirmed that. The script ends with 0 MiB free and every partition offline on 0.2, and with 250 MiB free
 and only the commit refused after the fix, as the manual says. A variant checks that all 32 partitions reach their end offsets after the original deletion,
-and that a commit succeeds after a second deletion of 300 MiB. It fails both checks on 0.2, and passes both after the fix.
+and that a commit succeeds after a second deletion of 300 MiB. It fails both checks on 0.2, and passes both after the fix. It is in `journal/reproductions`, under the same name.
 
 Test: `DeferralTest.copiesTakeHalfOfTheDiskReserveAndResumeWhenSpaceReturns`.

@@ -90,6 +90,27 @@ class OpenTransactionRecoveryTest {
         .isEqualTo(Errors.NONE);
   }
 
+  @Test
+  void readersPassAStockTransactionOfALostEpochAtItsTimeout() throws IOException {
+    cluster.brokers.get(2).startProcess();
+    scenario.runFor(ofSeconds(5));
+    cluster.controllers.get(2).killProcess();
+    scenario.runFor(ofSeconds(3));
+    var client = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    InitProducerIdResponseData producer =
+        client.initializeProducer(TRANSACTIONAL_ID, ofSeconds(20));
+    assertThat(sendBatch(client, producer)).isEqualTo(Errors.NONE);
+
+    cluster.controllers.subList(0, 2).forEach(SimulatedNode::eraseDisk);
+    new SimulatedRecovery(scenario).recoverCluster();
+    scenario.runFor(ofSeconds(20));
+
+    int groupId = getGroupId(PARTITION.topic());
+    var partition = requireNonNull(cluster.findLeader(groupId).findPartition(groupId));
+    assertThat(partition.getLastStableOffset()).isPositive().isEqualTo(partition.getLogEndOffset());
+    assertThat(clients.readValues(groupId)).isEmpty();
+  }
+
   private void recoverFromSurvivor() throws IOException {
     cluster.brokers.subList(0, 2).forEach(SimulatedNode::eraseDisk);
     assertThat(new SimulatedRecovery(scenario).recoverCluster().recoveredGroups())
