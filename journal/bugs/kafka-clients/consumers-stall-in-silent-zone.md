@@ -2,7 +2,7 @@
 
 - **Found by:** the sale on 60 brokers, whose [check failed](../../experiments/separate-machines.md) with stalled readers even at `request.timeout.ms=3000`.
 - **Method:** the script `consumers-stall-in-silent-zone` runs real consumers whose partitions are all in one zone, and drops that zone's packets or pauses its brokers.
-- **Cause:** the logs confirm the earlier inference. After its fetches time out, the Java client reconnects to each leader after 50 to 200 ms, and each attempt lasts 10 s or more.
+- **Cause:** the logs confirm the earlier inference. After its fetches time out, the Java client reconnects to each leader after 50 to 200 ms, and each attempt lasts about 10 s at first.
   `NetworkClient` opens no connection for metadata while any is being opened. One traced consumer sent no metadata request in 49 s. librdkafka only waits for its `socket.timeout.ms` of 60 s.
 - **Why the server cannot help:** the consumer [has no request at a healthy broker](consumer-waits-for-paused-broker.md), and asks none.
 - **Fix:** `ConsumerDefaults` makes the pause between two attempts longer than the metadata's backoff, and the attempts short. `AtMostOnceConsumer` with its range store, `Cutover`, the Spring starter, `verdict consume` and the benchmark's readers use it.

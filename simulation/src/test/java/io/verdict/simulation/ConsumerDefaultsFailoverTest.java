@@ -35,10 +35,7 @@ class ConsumerDefaultsFailoverTest {
   void leavesItsOnlyRack() {
     startConsumers(rack);
 
-    for (SimulatedNode node : rack) {
-      scenario.network.isolateHost(node.getHost());
-      scenario.runFor(ofMillis(200));
-    }
+    rack.forEach(node -> scenario.network.isolateHost(node.getHost()));
 
     assertDeliveryAfterSeconds(7);
   }
