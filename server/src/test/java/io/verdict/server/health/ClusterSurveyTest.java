@@ -1,5 +1,7 @@
 package io.verdict.server.health;
 
+import io.verdict.protocol.message.HealthMessage.CallReport;
+import io.verdict.protocol.message.HealthMessage.NodeHealth;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.ClusterLoss;
@@ -64,6 +66,18 @@ class ClusterSurveyTest {
         .extracting(Problem::message)
         .containsExactly(
             "The setting controllers differs: nodes [1] list [1]; nodes [11] list [1, 2].");
+  }
+
+  @Test
+  void clusterIsNotHealthyBeforeAControllerWithTheBrokerRoleHasRegistered() {
+    ClusterSurvey.Node node = createNode(1, GroupIds.METADATA, SHARD, 256, 257);
+    NodeHealth health =
+        new NodeHealth(0, false, 0, List.of(), List.of(), null, new CallReport(new long[0], 0, 0, 0), null, null, false, List.of(), /* hasBrokerRole= */ true);
+
+    Diagnosis diagnosis =
+        new Diagnosis(createSurvey(2, new ClusterSurvey.Node(1, node.status(), health, node.groups())));
+
+    assertThat(diagnosis.getProblems()).extracting(Problem::kind).containsExactly(Problem.Kind.NO_BROKER);
   }
 
   @Test
