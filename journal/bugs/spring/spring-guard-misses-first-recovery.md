@@ -10,4 +10,4 @@
 The same tester had two leads from reading, which were not run on real processes:
 
 - A pooled thread stayed exempt from the guard after its container had stopped. The stop now ends the exemption (`skipsNoRecordInAConstructedContainerOnTheFormerThreadOfAKnownOne`).
-- `fixTxOffsets` commits the consumer's position although `stopImmediate`, `pauseImmediate` or `subBatchPerPartition` has left records of the poll unprocessed. The starter now refuses those combinations (`ListenerFormsTest`).
+- `fixTxOffsets` commits the consumer's position although `pauseImmediate` or `subBatchPerPartition` has left records of the poll unprocessed. The starter now refuses those combinations (`ListenerFormsTest`).

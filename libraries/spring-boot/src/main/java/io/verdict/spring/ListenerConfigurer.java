@@ -1,5 +1,6 @@
 package io.verdict.spring;
 
+import org.springframework.kafka.core.RoutingKafkaTemplate;
 import static java.util.Objects.requireNonNull;
 
 import io.verdict.client.OutcomeProducer;
@@ -174,7 +175,8 @@ final class ListenerConfigurer
   }
 
   private static Stream<VerdictProducerFactory<?, ?>> findVerdictFactory(Object owner) {
-    if (owner instanceof KafkaTemplate<?, ?> template) {
+    // A routing template has no single factory, and throws if it is asked for one.
+    if (owner instanceof KafkaTemplate<?, ?> template && !(owner instanceof RoutingKafkaTemplate)) {
       return findVerdictFactory(template.getProducerFactory());
     } else if (owner instanceof KafkaAwareTransactionManager<?, ?> manager) {
       return findVerdictFactory(manager.getProducerFactory());

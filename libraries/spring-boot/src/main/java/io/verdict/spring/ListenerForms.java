@@ -84,11 +84,10 @@ final class ListenerForms {
     } else if (usesAutoCommit(container)) {
       defect = "enable.auto.commit is true. Set it to false";
     } else if (properties.isFixTxOffsets()
-        && (properties.isStopImmediate()
-            || properties.isPauseImmediate()
+        && (properties.isPauseImmediate()
             || (isBatchListener && properties.isSubBatchPerPartition()))) {
       defect =
-          "fixTxOffsets commits the end of a poll that stopImmediate, pauseImmediate or"
+          "fixTxOffsets commits the end of a poll that pauseImmediate or"
               + " subBatchPerPartition has left incomplete. Set one of them to false";
     } else if (manager != null && !(manager instanceof KafkaAwareTransactionManager)) {
       defect =

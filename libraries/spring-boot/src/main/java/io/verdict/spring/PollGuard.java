@@ -32,6 +32,8 @@ final class PollGuard implements MethodInterceptor {
   /** The offset of each partition's first record in the latest poll. */
   private final Map<TopicPartition, Long> firstOffsets = new HashMap<>();
 
+  private boolean isClosing;
+
   /** Marks a factory whose consumers are wrapped. */
   interface GuardedFactory {}
 
@@ -68,7 +70,7 @@ final class PollGuard implements MethodInterceptor {
 
   /** Only a restart returns to exactly the first unprocessed records. */
   static void stopIfRecordsMayBeDropped(
-      Exception failure, Consumer<?, ?> consumer, MessageListenerContainer container) {
+      Exception failure, MessageListenerContainer container) {
     boolean isHarmless = failure.equals(HARMLESS_FAILURE.get());
     HARMLESS_FAILURE.remove();
     if (isHarmless) {
@@ -80,12 +82,18 @@ final class PollGuard implements MethodInterceptor {
                 + " polled records. A restart continues with the first unprocessed record")
             .formatted(container.getListenerId()),
         failure);
-    // With fixTxOffsets, the closing container commits every position beyond its committed offset.
-    consumer.assignment().forEach(partition -> consumer.seek(partition, 0));
   }
 
   @Override
   public @Nullable Object invoke(MethodInvocation invocation) throws Throwable {
+    String methodName = invocation.getMethod().getName();
+    isClosing |= methodName.equals("unsubscribe") || methodName.equals("close");
+    if (isClosing
+        && methodName.equals("position")
+        && ContainerFrames.listMethodNames().contains("fixTxOffsetsIfNeeded")) {
+      // A stopping container may have dropped its last poll, whose end fixTxOffsets would commit.
+      return 0L;
+    }
     try {
       Object result = invocation.proceed();
       if (result instanceof ConsumerRecords<?, ?> records) {

@@ -1,5 +1,6 @@
 package io.verdict.spring;
 
+import org.springframework.kafka.core.ConsumerFactory;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.verdict.client.OutcomeProducer;
 import io.verdict.client.OutcomeResolver;
@@ -50,9 +51,8 @@ public class VerdictAutoConfiguration {
       @Override
       public Object postProcessAfterInitialization(Object bean, String beanName) {
         if (beanName.equals(BOOT_CONSUMER_FACTORY_NAME)
-            && bean instanceof DefaultKafkaConsumerFactory<?, ?> consumers) {
-          consumers.updateConfigs(
-              ConsumerDefaults.resolveSettings(consumers.getConfigurationProperties()));
+            && bean.getClass() == DefaultKafkaConsumerFactory.class) {
+          return VerdictConsumerFactory.replaceFactory((ConsumerFactory<?, ?>) bean);
         }
         return beanName.equals(BOOT_FACTORY_NAME)
                 && bean.getClass() == DefaultKafkaProducerFactory.class

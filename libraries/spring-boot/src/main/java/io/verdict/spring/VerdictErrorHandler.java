@@ -152,7 +152,7 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
       Consumer<?, ?> consumer,
       MessageListenerContainer container,
       boolean batchListener) {
-    PollGuard.stopIfRecordsMayBeDropped(failure, consumer, container);
+    PollGuard.stopIfRecordsMayBeDropped(failure, container);
     delegate.handleOtherException(failure, consumer, container, batchListener);
   }
 

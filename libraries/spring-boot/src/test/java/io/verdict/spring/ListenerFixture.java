@@ -179,8 +179,19 @@ final class ListenerFixture implements AutoCloseable {
 
       @Override
       public synchronized void unsubscribe() {
-        reportRevocation.run();
+        revokePartition();
         super.unsubscribe();
+      }
+
+      @Override
+      public void close() {
+        revokePartition();
+        super.close();
+      }
+
+      private void revokePartition() {
+        reportRevocation.run();
+        reportRevocation = () -> {};
       }
 
       @Override

@@ -215,7 +215,7 @@ class ListenerFormsTest {
             "fixTxOffsets commits the end of a poll",
             fixture -> {
               fixture.factory.getContainerProperties().setFixTxOffsets(true);
-              fixture.factory.getContainerProperties().setStopImmediate(true);
+              fixture.factory.getContainerProperties().setPauseImmediate(true);
             }),
         createForm(
             RetryTopicListener.class,

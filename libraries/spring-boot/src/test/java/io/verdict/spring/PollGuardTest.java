@@ -67,6 +67,29 @@ class PollGuardTest {
     assertThat(fixture.transactionOffsets).isEmpty();
   }
 
+  @ParameterizedTest(name = "isError={0}")
+  @ValueSource(booleans = {false, true})
+  void commitsNoUnprocessedRecordWhenItStopsWithFixTxOffsets(boolean isError)
+      throws InterruptedException {
+    fixture.enableTransactions();
+    fixture.factory.getContainerProperties().setFixTxOffsets(true);
+    fixture.factory.getContainerProperties().setStopImmediate(true);
+    fixture.factory.setRecordInterceptor(
+        (record, consumer) -> {
+          if (!isError) {
+            fixture.getContainer().stop(() -> {});
+          } else if (record.offset() == 1) {
+            throw new NoClassDefFoundError("Tenant");
+          }
+          return record;
+        });
+
+    runListener(OrderListener.class);
+
+    fixture.waitForConsumerStop();
+    assertThat(fixture.transactionOffsets).containsOnly(1L);
+  }
+
   @Test
   void continuesIfAPollTimesOut() throws InterruptedException {
     fixture.enableTransactions();
