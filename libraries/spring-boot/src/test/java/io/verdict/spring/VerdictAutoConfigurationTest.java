@@ -48,7 +48,7 @@ class VerdictAutoConfigurationTest {
     fixture.context.registerBean(MockVerdictProducer.class);
     fixture.context.registerBean(
         RoutingKafkaTemplate.class,
-        () -> new RoutingKafkaTemplate(Map.of(Pattern.compile(".*"), fixture.verdictProducers)));
+        () -> new RoutingKafkaTemplate(Map.of(Pattern.compile(".*"), new VerdictProducerFactory<>(Map.of()))));
 
     fixture.startContext();
 
