@@ -1,6 +1,5 @@
 package io.verdict.spring;
 
-import org.springframework.kafka.core.RoutingKafkaTemplate;
 import static java.util.Objects.requireNonNull;
 
 import io.verdict.client.OutcomeProducer;
@@ -19,6 +18,7 @@ import org.springframework.kafka.config.ContainerCustomizer;
 import org.springframework.kafka.config.KafkaListenerEndpointRegistry;
 import org.springframework.kafka.core.KafkaTemplate;
 import org.springframework.kafka.core.ProducerFactory;
+import org.springframework.kafka.core.RoutingKafkaTemplate;
 import org.springframework.kafka.event.ConsumerStartingEvent;
 import org.springframework.kafka.event.ConsumerStoppedEvent;
 import org.springframework.kafka.event.KafkaEvent;

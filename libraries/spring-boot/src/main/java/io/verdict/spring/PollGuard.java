@@ -69,8 +69,7 @@ final class PollGuard implements MethodInterceptor {
   }
 
   /** Only a restart returns to exactly the first unprocessed records. */
-  static void stopIfRecordsMayBeDropped(
-      Exception failure, MessageListenerContainer container) {
+  static void stopIfRecordsMayBeDropped(Exception failure, MessageListenerContainer container) {
     boolean isHarmless = failure.equals(HARMLESS_FAILURE.get());
     HARMLESS_FAILURE.remove();
     if (isHarmless) {

@@ -1,12 +1,10 @@
 package io.verdict.spring;
 
-import org.springframework.kafka.core.ConsumerFactory;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.verdict.client.OutcomeProducer;
 import io.verdict.client.OutcomeResolver;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictProducer;
-import io.verdict.client.kafka.ConsumerDefaults;
 import io.verdict.client.kafka.KafkaProperties;
 import io.verdict.client.metrics.MeteredProducer;
 import java.util.Map;
@@ -25,6 +23,7 @@ import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.context.annotation.Lazy;
 import org.springframework.core.env.Environment;
+import org.springframework.kafka.core.ConsumerFactory;
 import org.springframework.kafka.core.DefaultKafkaConsumerFactory;
 import org.springframework.kafka.core.DefaultKafkaProducerFactory;
 import org.springframework.kafka.core.ProducerFactory;

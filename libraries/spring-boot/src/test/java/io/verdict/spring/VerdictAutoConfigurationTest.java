@@ -27,19 +27,23 @@ class VerdictAutoConfigurationTest {
 
   @Test
   void addsTheConsumerDefaultsToSpringBootsFactory() throws IOException {
-    assertThat(resolveSettings("kafkaConsumerFactory", Map.of("request.timeout.ms", "20000"), Map.of()))
+    assertThat(
+            resolveSettings(
+                "kafkaConsumerFactory", Map.of("request.timeout.ms", "20000"), Map.of()))
         .containsEntry("request.timeout.ms", "20000")
         .containsEntry("reconnect.backoff.ms", 1_000);
   }
 
   @Test
   void addsNoConsumerDefaultToAnotherFactory() throws IOException {
-    assertThat(resolveSettings("otherFactory", Map.of(), Map.of())).containsOnlyKeys("bootstrap.servers");
+    assertThat(resolveSettings("otherFactory", Map.of(), Map.of()))
+        .containsOnlyKeys("bootstrap.servers");
   }
 
   @Test
   void derivesTheRequestTimeoutFromAListenersOwnFetchWait() throws IOException {
-    assertThat(resolveSettings("kafkaConsumerFactory", Map.of(), Map.of("fetch.max.wait.ms", "10000")))
+    assertThat(
+            resolveSettings("kafkaConsumerFactory", Map.of(), Map.of("fetch.max.wait.ms", "10000")))
         .containsEntry("request.timeout.ms", 14_500);
   }
 
@@ -48,7 +52,9 @@ class VerdictAutoConfigurationTest {
     fixture.context.registerBean(MockVerdictProducer.class);
     fixture.context.registerBean(
         RoutingKafkaTemplate.class,
-        () -> new RoutingKafkaTemplate(Map.of(Pattern.compile(".*"), new VerdictProducerFactory<>(Map.of()))));
+        () ->
+            new RoutingKafkaTemplate(
+                Map.of(Pattern.compile(".*"), new VerdictProducerFactory<>(Map.of()))));
 
     fixture.startContext();
 

@@ -1,14 +1,14 @@
 package io.verdict.server.health;
 
-import io.verdict.protocol.message.HealthMessage.CallReport;
-import io.verdict.protocol.message.HealthMessage.NodeHealth;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.ClusterLoss;
 import io.verdict.client.ClusterStatus;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.HealthMessage.CallReport;
 import io.verdict.protocol.message.HealthMessage.GroupStates;
 import io.verdict.protocol.message.HealthMessage.LedGroup;
+import io.verdict.protocol.message.HealthMessage.NodeHealth;
 import io.verdict.protocol.message.NodeMessage.NodeStatus;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Address;
@@ -72,12 +72,27 @@ class ClusterSurveyTest {
   void clusterIsNotHealthyBeforeAControllerWithTheBrokerRoleHasRegistered() {
     ClusterSurvey.Node node = createNode(1, GroupIds.METADATA, SHARD, 256, 257);
     NodeHealth health =
-        new NodeHealth(0, false, 0, List.of(), List.of(), null, new CallReport(new long[0], 0, 0, 0), null, null, false, List.of(), /* hasBrokerRole= */ true);
+        new NodeHealth(
+            0,
+            false,
+            0,
+            List.of(),
+            List.of(),
+            null,
+            new CallReport(new long[0], 0, 0, 0),
+            null,
+            null,
+            false,
+            List.of(),
+            /* hasBrokerRole= */ true);
 
     Diagnosis diagnosis =
-        new Diagnosis(createSurvey(2, new ClusterSurvey.Node(1, node.status(), health, node.groups())));
+        new Diagnosis(
+            createSurvey(2, new ClusterSurvey.Node(1, node.status(), health, node.groups())));
 
-    assertThat(diagnosis.getProblems()).extracting(Problem::kind).containsExactly(Problem.Kind.NO_BROKER);
+    assertThat(diagnosis.getProblems())
+        .extracting(Problem::kind)
+        .containsExactly(Problem.Kind.NO_BROKER);
   }
 
   @Test
