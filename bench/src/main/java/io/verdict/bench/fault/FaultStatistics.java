@@ -37,7 +37,7 @@ public final class FaultStatistics implements Consumer<CheckoutSummary> {
   @Override
   public void accept(CheckoutSummary checkout) {
     for (Window window : windows) {
-      if (window.fault.startNanos() > checkout.completionNanos()) {
+      if (window.fault.startNanos() > checkout.getEndNanos()) {
         return;
       }
       if (checkout.arrival().timeNanos() <= window.fault.endNanos()) {

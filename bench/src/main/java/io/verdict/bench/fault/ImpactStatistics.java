@@ -77,7 +77,7 @@ public final class ImpactStatistics implements Consumer<CheckoutSummary> {
     }
     for (Window window : windows) {
       FaultOccurrence fault = window.fault();
-      if (arrivalNanos < fault.endNanos() && checkout.completionNanos() > fault.startNanos()) {
+      if (arrivalNanos < fault.endNanos() && checkout.getEndNanos() > fault.startNanos()) {
         window.all().addCheckout(checkout);
         if (fault.isUnaffected().test(checkout)) {
           window.bystanders().addCheckout(checkout);

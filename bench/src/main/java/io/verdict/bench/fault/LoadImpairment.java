@@ -60,6 +60,6 @@ public record LoadImpairment(long startNanos, long endNanos, long delayNanos) {
   }
 
   boolean overlapsCheckout(CheckoutSummary checkout) {
-    return checkout.arrival().timeNanos() < endNanos && checkout.completionNanos() > startNanos;
+    return checkout.arrival().timeNanos() < endNanos && checkout.getEndNanos() > startNanos;
   }
 }

@@ -68,6 +68,35 @@ class ImpactStatisticsTest {
     assertThat(impact.recoveryMoves()).isEqualTo(new Moves(0, 10));
   }
 
+  @Test
+  void chargesAFailedCheckoutToNoFaultAfterItsLastAnswer() {
+    Workload workload =
+        Workload.parse(
+            Map.of("topics", "a", "duration", "20s", "fault.slow", "delay target=1 max=1s at=1s"));
+    ImpactStatistics statistics =
+        new ImpactStatistics(
+            workload,
+            List.of(
+                new FaultOccurrence("slow", "", SECOND, 3 * SECOND, checkout -> false),
+                new FaultOccurrence("slow", "", 10 * SECOND, 12 * SECOND, checkout -> false)));
+    Event.Answer refusal =
+        new Event.Answer(
+            7 * SECOND, 0, 0, Event.Call.COMMIT, 7 * SECOND, Event.Result.REFUSED, false, 0, 0);
+
+    statistics.accept(
+        new CheckoutSummary(
+            new Event.Arrival(2 * SECOND, 0, Event.Intent.COMMIT),
+            /* committed= */ false,
+            CheckoutSummary.NEVER,
+            List.of(refusal),
+            /* producer= */ 0,
+            List.of()));
+
+    assertThat(statistics.getImpacts(new LeadershipLog()))
+        .extracting(impact -> impact.all().refusalCount())
+        .containsExactly(1L, 0L);
+  }
+
   private static void assertMillis(double actualMillis, double expectedMillis) {
     assertThat(actualMillis).isBetween(expectedMillis, 1.01 * expectedMillis);
   }

@@ -21,4 +21,11 @@ public record CheckoutSummary(
     int producer,
     List<Event.Delivery> deliveries) {
   public static final long NEVER = Long.MAX_VALUE;
+
+  /** Returns the completion, or the last answer if the application gave up without a commit. */
+  public long getEndNanos() {
+    return committed
+        ? completionNanos
+        : answers.stream().mapToLong(Answer::timeNanos).max().orElse(NEVER);
+  }
 }
