@@ -350,6 +350,21 @@ class ControllerLeadershipTest {
   }
 
   @Test
+  void reportsNoSlowProcessorForTheUncompiledCodeOfARestartedController() {
+    load.measureLatencies(Duration.ofSeconds(4));
+    shardLeader.killProcess();
+    shardLeader.startProcess();
+    shardLeader.getProcess().setMessageCost(Duration.ofMillis(2));
+
+    for (int second = 0; second < 10; second++) {
+      load.measureLatencies(Duration.ofSeconds(1));
+
+      assertThat(scenario.cluster.nodes.get(2).findLoop(1).raft().getControllerImpairments())
+          .noneMatch(impairment -> impairment.cause() == Cause.SLOW);
+    }
+  }
+
+  @Test
   void pausesOfAllControllersExtendTheTimeout() {
     for (SimulatedNode node : scenario.cluster.controllers) {
       scenario.context.scheduleRepeating(

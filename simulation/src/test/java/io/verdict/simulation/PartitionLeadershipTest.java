@@ -95,6 +95,20 @@ class PartitionLeadershipTest {
   }
 
   @Test
+  void returnsLeadershipsOnTimeToARestartedBrokerWhoseCodeWasUncompiled() {
+    long leadershipCount = countLeaderships(broker);
+    load.measureLatencies(ofSeconds(2));
+    broker.killProcess();
+    broker.startProcess();
+
+    broker.getProcess().setMessageCost(BUSY_MESSAGE_COST.multipliedBy(2));
+    load.measureLatencies(ofSeconds(15));
+    broker.getProcess().setMessageCost(Duration.ZERO);
+    scenario.runFor(ofSeconds(25));
+    assertThat(countLeaderships(broker)).isEqualTo(leadershipCount);
+  }
+
+  @Test
   void keepsBrokerDemotedWhoseRoundTripSpansSeveralProbes() {
     scenario.network.setSendDelay(broker.getHost(), ofMillis(2_600));
 

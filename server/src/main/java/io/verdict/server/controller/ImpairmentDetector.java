@@ -13,7 +13,9 @@ import io.verdict.server.liveness.HealthTable;
 import io.verdict.server.liveness.HealthTable.Symptom;
 import io.verdict.server.liveness.ProvenLoad;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -39,6 +41,7 @@ final class ImpairmentDetector {
   private final ProvenLoad provenLoad;
   private final ReplicationTiming timing;
   private final Runnable changeListener;
+  private final Map<Integer, NodeIdentity> identitiesByNodeId = new HashMap<>();
   private boolean isEvaluationScheduled;
 
   ImpairmentDetector(
@@ -91,6 +94,10 @@ final class ImpairmentDetector {
       session.witnessedToleranceNanos =
           table.isMissedByOneWitness(nodeId) ? table.getToleratedSilenceNanos(nodeId) : -1;
       Symptom symptom = findSymptom(session, table, nowNanos);
+      NodeIdentity previousIdentity = identitiesByNodeId.put(nodeId, session.identity);
+      if (previousIdentity != null && !previousIdentity.equals(session.identity)) {
+        provenLoad.recordRestart(nodeId, nowNanos);
+      }
       provenLoad.recordNode(nodeId, table, symptom != null, nowNanos);
       if (symptom == null) {
         symptom = provenLoad.findSlowProcessor(nodeId, table);

@@ -49,6 +49,9 @@ public final class ProvenLoad {
 
     /** Until then, its CPU time proves no load, although it may keep up without leaderships. */
     long suspicionEndNanos = Long.MIN_VALUE;
+
+    /** Until then, the node's code may be uncompiled. */
+    long coldEndNanos = Long.MIN_VALUE;
   }
 
   private final ReplicationTiming timing;
@@ -93,8 +96,20 @@ public final class ProvenLoad {
     }
   }
 
+  /**
+   * Excuses a node's CPU time for a while. Uncompiled code needs more of it too, first the code of
+   * a follower and then that of a leader.
+   */
+  public void recordRestart(int nodeId, long nowNanos) {
+    getProcessor(nodeId).coldEndNanos = nowNanos + timing.getLoadMemoryNanos();
+  }
+
+  private Processor getProcessor(int nodeId) {
+    return processorsByNodeId.computeIfAbsent(nodeId, unused -> new Processor());
+  }
+
   private Processor updateProcessor(int nodeId, HealthTable table, long nowNanos) {
-    Processor processor = processorsByNodeId.computeIfAbsent(nodeId, unused -> new Processor());
+    Processor processor = getProcessor(nodeId);
     // One sample says nothing about the time for which a node was down.
     long elapsedNanos =
         Math.min(nowNanos - processor.sampleNanos, timing.getHeartbeatIntervalNanos());
@@ -118,8 +133,9 @@ public final class ProvenLoad {
 
   /** Returns a symptom if a node has a lasting queue because its processor is slow. */
   public @Nullable Symptom findSlowProcessor(int nodeId, HealthTable table) {
-    Processor processor = processorsByNodeId.get(nodeId);
-    if (processor == null || processor.inefficientNanos < slowProcessorTimeoutNanos) {
+    Processor processor = getProcessor(nodeId);
+    if (processor.inefficientNanos < slowProcessorTimeoutNanos
+        || processor.sampleNanos < processor.coldEndNanos) {
       return null;
     }
     return new Symptom(

@@ -77,6 +77,14 @@ class ProvenLoadTest {
   }
 
   @Test
+  void excusesARestartedNodeForAMinute() {
+    provenLoad.recordRestart(NODE_ID, nowNanos);
+
+    assertThat(reportLoad(59_000, 1_000, 20, PROVEN_RATE)).isNull();
+    assertThat(reportLoad(2_000, 1_000, 20, PROVEN_RATE)).isNotNull();
+  }
+
+  @Test
   void excusesANodeThatReportsNoWork() {
     assertThat(reportLoad(2_000, 1_000, 20, null)).isNull();
   }

@@ -162,6 +162,9 @@ public final class GroupHealth {
 
   public void handleReport(int nodeId, HealthReport report) {
     NodeState node = getNode(nodeId);
+    if (report.isCold() && !isCold(nodeId)) {
+      provenLoad.recordRestart(nodeId, host.getNowNanos());
+    }
     node.report = report;
     node.leaderPriority = report.leaderPriority();
     node.queueDelayNanos = report.queueDelayNanos();
