@@ -320,6 +320,43 @@ class CongestionTest extends SimulatedClientFixture {
     assertThat(cluster.decisions.size() - earlierCommitCount).isGreaterThanOrEqualTo(200);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 600})
+  void refusesNoPoissonArrivalIfTheLatencyRisesAboveAReducedGrant(int callerPauseMillis) {
+    reduceShardCredit();
+    List<CompletableFuture<Outcome>> calls = new ArrayList<>();
+    ArrayDeque<Integer> dueSteps = new ArrayDeque<>();
+    int requestCount = 0;
+    int delayedCount = 0;
+
+    // 67 calls arrive per second, and the caller pauses every 3 s. After 5 s a commit takes 400 ms.
+    for (int step = 0; step < 6_000; step++) {
+      if (step == 1_000) {
+        cluster.holdFilter = CommitTransaction.class::isInstance;
+        requestCount = cluster.getRequests(CommitTransaction.class).size();
+      }
+      delayedCount += simulator.getRandom().nextInt(3) == 0 ? 1 : 0;
+      if (step % 600 < 600 - callerPauseMillis / 5) {
+        for (; delayedCount > 0; delayedCount--) {
+          calls.add(
+              producer.commitRecordsAsync("key-" + calls.size(), createRecords("x".repeat(2_000))));
+          runForMillis(0);
+        }
+      }
+      runForMillis(5);
+      while (step >= 1_000 && requestCount < cluster.getRequests(CommitTransaction.class).size()) {
+        dueSteps.add(step + 80);
+        requestCount++;
+      }
+      while (!dueSteps.isEmpty() && dueSteps.getFirst() <= step) {
+        dueSteps.removeFirst();
+        cluster.deliverOldestHeldRequest();
+      }
+    }
+
+    assertThat(calls.stream().filter(call -> isRefusal(call.getNow(null))).count()).isZero();
+  }
+
   @Test
   void admitsCallsForOtherPartitionsWhileOneBrokerHasNoCredit() {
     cluster.poolShareBytes = POOL_SHARE_BYTES;

@@ -184,7 +184,7 @@ public final class AdmissionQueue {
       if (shortage != null && isOverloaded(shortage, flush.startNanos())) {
         credits.markOverloaded(shortage);
       } else if (shortage != null) {
-        shortage.markBacklog();
+        credits.markBacklog(shortage);
         return false;
       }
       if (!credits.hasTotalCredit()) {
@@ -209,7 +209,7 @@ public final class AdmissionQueue {
       credits.countRefusals(shortage, 1);
       call.refuseCall(TransactionRegistry.CREDIT_REFUSAL);
     } else {
-      shortage.markBacklog();
+      credits.markBacklog(shortage);
       return false;
     }
     return true;

@@ -61,8 +61,6 @@ final class CreditAccount {
     /** See {@link DemandMonitor}. */
     boolean isSurging;
 
-    boolean hasRecentSurge;
-
     /**
      * The part of the throughput that was usual before the overload. Only that part earns extra
      * credit, or a producer with few refusals would take ever more of the others' share.
@@ -95,8 +93,8 @@ final class CreditAccount {
   /** Whether the credit must cover a further charge, instead of only a part of it. */
   private boolean isStrict;
 
-  /** Whether a call has lacked this account's credit since the grant fell. */
-  private boolean hasBacklog;
+  /** Until then, calls count as waiting for this account's credit. */
+  private long backlogEndNanos = Long.MIN_VALUE;
 
   private long updateNanos;
 
@@ -197,10 +195,9 @@ final class CreditAccount {
     advanceTime(nowNanos);
     CreditTiming timing = conditions.timing;
     boolean hasUsualDemand = !conditions.isSurging && !conditions.isOverloaded && !isOverloaded();
-    hasBacklog &= grantNanos < timing.getRecoveryCreditNanos();
-    // More credit between surges would let this producer take the share of those that refuse calls.
-    boolean isDraining = hasUsualDemand && hasBacklog && !conditions.hasRecentSurge;
-    long loadedNanos = computeLoadedCreditNanos(conditions, isDraining);
+    boolean hasBacklog = nowNanos < backlogEndNanos && grantNanos < timing.getRecoveryCreditNanos();
+    long loadedNanos =
+        computeLoadedCreditNanos(conditions, /* isDraining= */ hasUsualDemand && hasBacklog);
     // Once calls wait anyway, the backlog belongs in the producer, where it costs the nodes
     // nothing.
     creditNanos =
@@ -301,8 +298,8 @@ final class CreditAccount {
     }
   }
 
-  void markBacklog() {
-    hasBacklog = true;
+  void markBacklog(long memoryNanos) {
+    backlogEndNanos = Math.max(backlogEndNanos, updateNanos + memoryNanos);
   }
 
   void raiseThroughput(double bytesPerNano) {
@@ -324,9 +321,9 @@ final class CreditAccount {
   }
 
   void markOverloaded(long memoryNanos) {
-    hasBacklog = true;
     // A destination gets so few calls that its refusals have longer gaps.
     overloadEndNanos = updateNanos + (scope == Scope.DESTINATION ? 2 : 1) * memoryNanos;
+    backlogEndNanos = overloadEndNanos + memoryNanos;
   }
 
   void addRefusals(int refusalCount) {

@@ -12,6 +12,10 @@ import io.verdict.protocol.timing.CreditTiming;
 final class DemandMonitor {
   private static final double SURGE_FACTOR = 1.2;
   private static final double MIN_BURST_CALLS = 1.2;
+
+  /** One gap of Poisson arrivals in 3,000 is as long as this many usual ones. */
+  private static final double MIN_PAUSE_CALLS = 8;
+
   private static final double RECENT_NANOS = (double) MILLISECONDS.toNanos(500);
 
   /**
@@ -42,7 +46,7 @@ final class DemandMonitor {
   private final MeanRate shortTermRate = new MeanRate(1_000);
   private final MeanRate longTermRate = new MeanRate(3_000);
 
-  /** As of {@link #arrivalNanos}. */
+  /** As of {@link #arrivalNanos}. It can be negative after a pause. */
   private double recentRate;
 
   private boolean hasArrival;
@@ -55,6 +59,12 @@ final class DemandMonitor {
       long costBytes, double throughput, long poolShareBytes, CreditTiming timing, long nowNanos) {
     double elapsedNanos = (double) Math.max(0, nowNanos - arrivalNanos);
     recentRate = recentRate * Math.exp(-elapsedNanos / RECENT_NANOS) + costBytes / RECENT_NANOS;
+    double usualRate = getExpectedRate(0);
+    if (usualRate * elapsedNanos > MIN_PAUSE_CALLS * (double) costBytes) {
+      // The calls that a pause has delayed arrive at once, and must only restore the usual rate.
+      double pause = Math.min(elapsedNanos, (double) timing.getRecoveryCreditNanos()) / RECENT_NANOS;
+      recentRate -= usualRate * (pause + Math.expm1(-pause));
+    }
     if (!isSurging(nowNanos) && hasArrival) {
       shortTermRate.addArrival(costBytes, elapsedNanos);
       longTermRate.addArrival(costBytes, elapsedNanos);
@@ -74,7 +84,6 @@ final class DemandMonitor {
     arrivalNanos = nowNanos;
   }
 
-  /** {@code nowNanos} may lie in the past, and then asks about any time since. */
   boolean isSurging(long nowNanos) {
     return nowNanos < surgeEndNanos;
   }

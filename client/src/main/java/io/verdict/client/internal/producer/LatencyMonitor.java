@@ -17,15 +17,16 @@ final class LatencyMonitor {
   private long unloadedNanos;
   private long sampleNanos;
 
-  /** {@code maxUnloadedNanos} is 0 if a queue may have delayed the commit. */
-  void recordLatency(long latencyNanos, long maxUnloadedNanos, long nowNanos) {
+  void recordLatency(long latencyNanos, long nowNanos) {
     recentNanos += (latencyNanos - recentNanos) / 2;
-    if (maxUnloadedNanos > 0) {
-      double weight =
-          Math.min(MAX_SAMPLE_WEIGHT, Math.max(0, nowNanos - sampleNanos) / UNLOADED_NANOS);
-      unloadedNanos += (long) (weight * (Math.min(latencyNanos, maxUnloadedNanos) - unloadedNanos));
-    }
     sampleNanos = nowNanos;
+  }
+
+  /** Takes the latency of a commit at the usual demand, before its {@link #recordLatency}. */
+  void recordUsualLatency(long latencyNanos, long nowNanos) {
+    double weight =
+        Math.min(MAX_SAMPLE_WEIGHT, Math.max(0, nowNanos - sampleNanos) / UNLOADED_NANOS);
+    unloadedNanos += (long) (weight * (latencyNanos - unloadedNanos));
   }
 
   long getRecentNanos() {

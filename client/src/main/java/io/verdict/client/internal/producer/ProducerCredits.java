@@ -227,6 +227,16 @@ public final class ProducerCredits {
     return hasCredit(getLeaderAccount(groupId));
   }
 
+  /**
+   * Records that a call waits for {@code account}. A surge may be a mere fluctuation, so the calls
+   * that it holds get the usual credit when it ends.
+   */
+  void markBacklog(CreditAccount account) {
+    if (!isSurging()) {
+      account.markBacklog(conditions.timing.getOverloadMemoryNanos());
+    }
+  }
+
   /** Records that a call got no credit from {@code account}. */
   void markOverloaded(CreditAccount account) {
     // A queue that no node has reported, or a load on most nodes, may affect all calls.
@@ -280,11 +290,14 @@ public final class ProducerCredits {
 
   private void recordLatency(long latencyNanos, long nowNanos) {
     CreditTiming timing = conditions.timing;
-    boolean isUnloaded =
-        !demand.isSurging(nowNanos)
-            && !total.isOverloaded()
-            && total.getGrantNanos() >= timing.getRecoveryCreditNanos();
-    latency.recordLatency(latencyNanos, isUnloaded ? timing.getMaxUnloadedNanos() : 0, nowNanos);
+    if (!demand.isSurging(nowNanos) && !total.isOverloaded()) {
+      // A latency that already includes the nodes' queues needs no margin for them.
+      boolean hasQueue = total.getGrantNanos() < timing.getRecoveryCreditNanos();
+      long usualNanos = Math.min(latencyNanos, timing.getMaxUnloadedNanos());
+      latency.recordUsualLatency(
+          hasQueue ? (long) (usualNanos / PATH_CREDIT_FACTOR) : usualNanos, nowNanos);
+    }
+    latency.recordLatency(latencyNanos, nowNanos);
     conditions.pathCreditNanos = (long) (PATH_CREDIT_FACTOR * latency.getUnloadedNanos());
   }
 
@@ -397,8 +410,6 @@ public final class ProducerCredits {
   private void updateAccount(CreditAccount account) {
     long nowNanos = clock.getMonotonicNanos();
     conditions.isSurging = demand.isSurging(nowNanos);
-    conditions.hasRecentSurge =
-        demand.isSurging(nowNanos - conditions.timing.getOverloadMemoryNanos());
     conditions.isOverloaded = total.isOverloaded();
     conditions.usualFraction =
         conditions.isOverloaded && total.getThroughput() > rateBeforeOverload
