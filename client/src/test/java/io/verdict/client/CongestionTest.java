@@ -193,6 +193,32 @@ class CongestionTest extends SimulatedClientFixture {
   }
 
   @Test
+  void refusesACallAfterFiveSecondsBehindAFlushWithoutCredit() {
+    cluster.poolShareBytes = POOL_SHARE_BYTES;
+    runForMillis(1_000);
+    cluster.holdFilter = BrokerMessage.Write.class::isInstance;
+    Transaction transaction = producer.beginTransaction();
+    List<CompletableFuture<?>> flushes = new ArrayList<>();
+    for (String value : List.of("x".repeat(100_000), "second", "third")) {
+      producer.sendRecord(transaction, createRecord(0, value));
+      flushes.add(producer.flushTransactionAsync(transaction));
+    }
+
+    var call = producer.commitRecordsAsync("key", createRecords("value"));
+    runForMillis(5_300);
+
+    assertThat(call.getNow(null))
+        .isInstanceOfSatisfying(
+            Unknown.class,
+            refusal -> assertThat(refusal.reason()).isEqualTo(Unknown.Reason.OVERLOADED));
+    assertThat(flushes).noneMatch(CompletableFuture::isDone);
+    cluster.deliverHeldRequests();
+    assertThat(awaitResult(producer.commitTransactionAsync(transaction)))
+        .isInstanceOf(Committed.class);
+    assertThat(cluster.getCommittedValues(0)).endsWith("second", "third");
+  }
+
+  @Test
   void refusesAtOnceWithoutAQuorumWhileEarlierCallsWaitForCredit() {
     cluster.poolShareBytes = POOL_SHARE_BYTES;
     runForMillis(1_000);

@@ -50,6 +50,13 @@ public final class AdmissionQueue {
   private final ProducerCredits credits;
   private final Consumer<Flush> onAdmitted;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+
+  /**
+   * The oldest flushes, which have waited as long as a refused call and still lack total credit.
+   * Nothing overtakes them, but they do not hide the calls that must be refused.
+   */
+  private final ArrayDeque<Flush> overdueFlushes = new ArrayDeque<>();
+
   private long waitingBytes;
   private boolean isDrainScheduled;
 
@@ -94,7 +101,7 @@ public final class AdmissionQueue {
 
   /** Calls {@link #drainEntries} once after the answers of this iteration. */
   void scheduleDrain() {
-    if (!isDrainScheduled && (!entries.isEmpty() || credits.hasOverloadedAccount())) {
+    if (!isDrainScheduled && (!entries.isEmpty() || !overdueFlushes.isEmpty() || credits.hasOverloadedAccount())) {
       isDrainScheduled = true;
       loop.runBeforeFlush(
           () -> {
@@ -105,6 +112,7 @@ public final class AdmissionQueue {
   }
 
   void drainEntries() {
+    drainOverdueFlushes();
     while (!entries.isEmpty()) {
       Entry entry = entries.getFirst();
       if (canOvertakeSkippedEntries(entry) && tryFinishEntry(entry)) {
@@ -118,6 +126,25 @@ public final class AdmissionQueue {
     }
     blockedGroupIds.clear();
     credits.publishCredits(waitingBytes);
+  }
+
+  private void drainOverdueFlushes() {
+    while (!overdueFlushes.isEmpty()) {
+      if (overdueFlushes.getFirst().transaction().getOutcome() == null
+          && !credits.hasTotalCredit()) {
+        credits.markOverloaded(credits.getTotalAccount());
+        return;
+      }
+      Flush flush = overdueFlushes.removeFirst();
+      waitingBytes -= ProducerCredits.computeCostBytes(flush.records());
+      admitFlush(flush);
+    }
+  }
+
+  private @Nullable CreditAccount findShortage(int shard, List<SerializedRecord> records) {
+    return overdueFlushes.isEmpty()
+        ? credits.findShortage(shard, records)
+        : credits.getTotalAccount();
   }
 
   private boolean canOvertakeSkippedEntries(Entry entry) {
@@ -179,21 +206,29 @@ public final class AdmissionQueue {
   /** Its transaction has begun, so it is never refused. One slow destination must not hold it. */
   private boolean tryAdmitFlush(Flush flush) {
     TransactionState transaction = flush.transaction();
-    if (transaction.getOutcome() == null) {
-      CreditAccount shortage = credits.findShortage(transaction.id.shard(), flush.records());
-      if (shortage != null && isOverloaded(shortage, flush.startNanos())) {
-        credits.markOverloaded(shortage);
-      } else if (shortage != null) {
+    CreditAccount shortage =
+        transaction.getOutcome() == null
+            ? findShortage(transaction.id.shard(), flush.records())
+            : null;
+    if (shortage != null) {
+      if (!isOverloaded(shortage, flush.startNanos())) {
         credits.markBacklog(shortage);
         return false;
       }
-      if (!credits.hasTotalCredit()) {
-        return false;
-      }
+      credits.markOverloaded(shortage);
     }
-    transaction.progress.waitingFlushCount--;
-    onAdmitted.accept(flush);
+    if (!overdueFlushes.isEmpty() || (shortage != null && !credits.hasTotalCredit())) {
+      overdueFlushes.addLast(flush);
+      waitingBytes += ProducerCredits.computeCostBytes(flush.records());
+    } else {
+      admitFlush(flush);
+    }
     return true;
+  }
+
+  private void admitFlush(Flush flush) {
+    flush.transaction().progress.waitingFlushCount--;
+    onAdmitted.accept(flush);
   }
 
   private boolean tryFinishCall(KeyedCommitCall call) {
@@ -201,7 +236,7 @@ public final class AdmissionQueue {
       return true;
     }
     List<SerializedRecord> records = call.getRecords();
-    CreditAccount shortage = credits.findShortage(call.shard, records);
+    CreditAccount shortage = findShortage(call.shard, records);
     if (shortage == null) {
       beginCall(call);
     } else if (isOverloaded(shortage, call.startNanos)) {

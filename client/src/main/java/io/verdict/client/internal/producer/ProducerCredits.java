@@ -164,6 +164,10 @@ public final class ProducerCredits {
     return account.hasStalledWith(total, conditions.timing.getStandingBacklogNanos());
   }
 
+  CreditAccount getTotalAccount() {
+    return total;
+  }
+
   boolean isTotalOverloaded() {
     return total.isOverloaded();
   }
