@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntUnaryOperator;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -213,7 +214,7 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
       @Nullable Instant keyCreationTime,
       List<ProducerRecord<K, V>> records) {
     checkArguments(idempotencyKey, records);
-    Unknown refusal = findRefusal(idempotencyKey, keyCreationTime);
+    Unknown refusal = findRefusal(idempotencyKey, keyCreationTime, records);
     if (refusal != null) {
       Tracing.traceCommit(CompletableFuture.completedFuture(refusal));
       return refusal;
@@ -240,7 +241,7 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
       @Nullable Instant keyCreationTime,
       List<ProducerRecord<K, V>> records) {
     checkArguments(idempotencyKey, records);
-    Unknown refusal = findRefusal(idempotencyKey, keyCreationTime);
+    Unknown refusal = findRefusal(idempotencyKey, keyCreationTime, records);
     CompletableFuture<Outcome> outcome =
         refusal != null
             ? CompletableFuture.completedFuture(refusal)
@@ -497,8 +498,9 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
   }
 
   /** Refuses before any record is serialized. */
-  private @Nullable Unknown findRefusal(String key, @Nullable Instant keyCreationTime) {
-    RefusedException refusal = findRefusal(registry.selectShard(key));
+  private @Nullable Unknown findRefusal(String key, @Nullable Instant keyCreationTime, List<ProducerRecord<K, V>> records) {
+    int shard = registry.selectShard(key);
+    RefusedException refusal = avoidsDominantBroker(records) ? registry.findRefusal(shard) : findRefusal(shard);
     if (refusal == null) {
       return null;
     }
@@ -561,11 +563,23 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
     return call;
   }
 
-  /** Returns whether the partition of {@code record} has no credit. It serializes no value. */
   private boolean isRefused(ProducerRecord<K, V> record) {
-    return session.credits.isPartitionRefusing(
-        record.topic(),
-        partitionCount -> SerializedRecord.predictPartition(record, keySerializer, partitionCount));
+    return session.credits.isPartitionRefusing(record.topic(), createPartitionSelector(record));
+  }
+
+  private boolean avoidsDominantBroker(List<ProducerRecord<K, V>> records) {
+    try {
+      return session.credits.hasDominantBroker()
+          && records.stream().noneMatch(record -> session.credits.mayNeedDominantBroker(record.topic(), createPartitionSelector(record)));
+    } catch (Exception serializerFailure) {
+      // The call's own serialization reports it.
+      return true;
+    }
+  }
+
+  /** Maps a partition count to the partition of {@code record}. It serializes no value. */
+  private IntUnaryOperator createPartitionSelector(ProducerRecord<K, V> record) {
+    return partitionCount -> SerializedRecord.predictPartition(record, keySerializer, partitionCount);
   }
 
   private CommitCall startCommit(Transaction transaction) {

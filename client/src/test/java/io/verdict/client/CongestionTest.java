@@ -25,8 +25,6 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class CongestionTest extends SimulatedClientFixture {
   private static final int WARM_UP_STEP_COUNT = 3_000;
@@ -410,9 +408,6 @@ class CongestionTest extends SimulatedClientFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "credit-feedback: a slow broker's charges exhaust the account of all work",
-      withExceptions = MultipleFailuresError.class)
   void admitsCallsForOtherPartitionsIfASlowBrokerHasMostOfTheBytes() {
     cluster.poolShareBytes = POOL_SHARE_BYTES;
     List<CompletableFuture<Outcome>> otherCalls = new ArrayList<>();

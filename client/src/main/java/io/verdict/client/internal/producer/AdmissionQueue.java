@@ -164,7 +164,8 @@ public final class AdmissionQueue {
   private boolean trySkipEntry(Entry entry) {
     if (entries.size() == 1
         || skippedEntries.size() == MAX_SKIPPED_COUNT
-        || !credits.hasTotalCredit()) {
+        || !overdueFlushes.isEmpty()
+        || !credits.canAdmitAnyCall()) {
       return false;
     }
     for (SerializedRecord record : entry.records()) {

@@ -1,5 +1,6 @@
 package io.verdict.client.internal.producer;
 
+import static io.verdict.protocol.net.NodeIdentity.NO_NODE;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -39,8 +40,14 @@ public final class ProducerCredits {
   private static final double PATH_CREDIT_FACTOR = 1.25;
   private static final double SURGE_CREDIT_FACTOR = 1.5;
 
-  /** What one flush has taken from one account. */
-  record Charge(CreditAccount account, long costBytes, boolean isCommit) {}
+  private static final int[] NO_NODE_IDS = {};
+
+  /** What one flush has taken from one account. Only the total one's names the flush's brokers. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Charge(CreditAccount account, long costBytes, boolean isCommit, int[] nodeIds) {}
+
+  /** What application threads know about the leader of a partition. */
+  private record Leader(int nodeId, CreditAccount account) {}
 
   private final Clock clock;
   private final GatewayClient view;
@@ -48,6 +55,7 @@ public final class ProducerCredits {
   private final CreditAccount total;
   private final DemandMonitor demand = new DemandMonitor();
   private final LatencyMonitor latency = new LatencyMonitor();
+  private final DominantBrokerDetector dominance = new DominantBrokerDetector();
   private final List<CreditAccount> shards = new ArrayList<>();
   private final Long2ObjectHashMap<CreditAccount> brokersByLoop = new Long2ObjectHashMap<>();
   private final Int2IntHashMap loopCountsByNodeId = new Int2IntHashMap(0);
@@ -55,11 +63,13 @@ public final class ProducerCredits {
   /** The accounts that refuse calls, or did so recently. */
   private final List<CreditAccount> overloadedAccounts = new ArrayList<>();
 
-  /** By partition, a copy for application threads, which exists while a broker is overloaded. */
-  private final Map<String, CreditAccount[]> accountsByTopic = new ConcurrentHashMap<>();
+  /** By partition, a copy for application threads, which exists during an overload. */
+  private final Map<String, Leader[]> leadersByTopic = new ConcurrentHashMap<>();
 
   private volatile List<CreditAccount> overloadedBrokers = List.of();
+  private volatile int dominantNodeId = NO_NODE;
   private boolean hasReducedCredit;
+  private boolean hasLoadedShard;
   private long grantNanos;
 
   /** When the latest answered probe of the gateway was sent. */
@@ -107,12 +117,27 @@ public final class ProducerCredits {
 
   /** {@code selectPartition} maps the topic's partition count to a partition, or to a negative. */
   public boolean isPartitionRefusing(String topic, IntUnaryOperator selectPartition) {
-    CreditAccount[] accounts = accountsByTopic.get(topic);
-    int partition = accounts == null ? -1 : selectPartition.applyAsInt(accounts.length);
-    return accounts != null
-        && partition >= 0
-        && partition < accounts.length
-        && accounts[partition].isRefusing();
+    Leader leader = findLeader(topic, selectPartition);
+    return leader != null && leader.account().isRefusing();
+  }
+
+  /** Returns whether an overload has a dominant broker. See {@link DominantBrokerDetector}. */
+  public boolean hasDominantBroker() {
+    return dominantNodeId != NO_NODE;
+  }
+
+  /** Returns false for an unknown topic, so that the event loop decides and makes it known. */
+  public boolean mayNeedDominantBroker(String topic, IntUnaryOperator selectPartition) {
+    Leader leader = findLeader(topic, selectPartition);
+    return leader == null ? leadersByTopic.containsKey(topic) : leader.nodeId() == dominantNodeId;
+  }
+
+  private @Nullable Leader findLeader(String topic, IntUnaryOperator selectPartition) {
+    Leader[] leaders = leadersByTopic.get(topic);
+    int partition = leaders == null ? -1 : selectPartition.applyAsInt(leaders.length);
+    return leaders != null && partition >= 0 && partition < leaders.length
+        ? leaders[partition]
+        : null;
   }
 
   /** Counts {@code records}, which are on their way to the event loop, in {@link #isRefusing}. */
@@ -177,16 +202,55 @@ public final class ProducerCredits {
   }
 
   boolean hasTotalCredit() {
-    return hasCredit(total) && !view.getQuota().isThrottled(clock.getMonotonicNanos());
+    return hasCredit(total) && !isThrottled();
+  }
+
+  /** Returns whether {@link #findShortage} can return null for some call. */
+  boolean canAdmitAnyCall() {
+    return hasTotalCredit() || findDominantNodeId(/* addedBytes= */ 0) != NO_NODE;
+  }
+
+  private boolean isThrottled() {
+    return view.getQuota().isThrottled(clock.getMonotonicNanos());
+  }
+
+  /** A quota, or a load on the shards, affects calls for every broker. */
+  private int findDominantNodeId(long addedBytes) {
+    return isThrottled() || hasLoadedShard
+        ? NO_NODE
+        : dominance.findNodeId(total.getInFlightBytes() + addedBytes);
+  }
+
+  private boolean avoidsDominantBroker(List<SerializedRecord> records) {
+    int nodeId = findDominantNodeId(computeCostBytes(records));
+    return nodeId != NO_NODE
+        && records.stream()
+            .mapToInt(this::findGroupId)
+            .allMatch(groupId -> groupId >= 0 && getLeaderId(groupId) != nodeId);
+  }
+
+  private void publishLeaders(List<SerializedRecord> records) {
+    for (SerializedRecord record : records) {
+      TopicMetadata topic = view.getMetadata().getTopic(record.topic());
+      if (topic != null && !leadersByTopic.containsKey(record.topic())) {
+        leadersByTopic.put(
+            record.topic(),
+            Arrays.stream(topic.groupIds())
+                .mapToObj(groupId -> new Leader(getLeaderId(groupId), getLeaderAccount(groupId)))
+                .toArray(Leader[]::new));
+      }
+    }
   }
 
   /** Returns an account without credit that a call with {@code records} needs, or null. */
   @Nullable CreditAccount findShortage(int shard, List<SerializedRecord> records) {
-    if (!hasTotalCredit()) {
-      return total;
+    if (hasOverloadedBroker() || hasDominantBroker()) {
+      publishLeaders(records);
     }
-    if (!hasCredit(shards.get(shard))) {
-      return shards.get(shard);
+    CreditAccount shardAccount = shards.get(shard);
+    CreditAccount shared = !hasTotalCredit() ? total : hasCredit(shardAccount) ? null : shardAccount;
+    if (shared != null && !avoidsDominantBroker(records)) {
+      return shared;
     }
     for (SerializedRecord record : records) {
       TopicMetadata topic = view.getMetadata().getTopic(record.topic());
@@ -194,11 +258,6 @@ public final class ProducerCredits {
         continue;
       }
       int[] groupIds = topic.groupIds();
-      if (hasOverloadedBroker() && !accountsByTopic.containsKey(record.topic())) {
-        accountsByTopic.put(
-            record.topic(),
-            Arrays.stream(groupIds).mapToObj(this::getLeaderAccount).toArray(CreditAccount[]::new));
-      }
       int partition = record.selectPartition(groupIds.length);
       boolean lacksCredit =
           partition == SerializedRecord.NONE
@@ -270,13 +329,15 @@ public final class ProducerCredits {
     for (Write write : writes) {
       long costBytes =
           requireNonNull(write.batch).length + (long) FIXED_COST_BYTES * write.recordIndexes.length;
-      addCharge(charges, getLeaderAccount(write.groupId), costBytes, isCommit);
+      addCharge(charges, new Charge(getLeaderAccount(write.groupId), costBytes, isCommit, NO_NODE_IDS));
       totalBytes += costBytes;
       batchBytes += write.batch.length;
     }
     view.getQuota().chargeBytes(batchBytes, clock.getMonotonicNanos());
-    addCharge(charges, shards.get(transaction.id.shard()), totalBytes, isCommit);
-    addCharge(charges, total, totalBytes, isCommit);
+    addCharge(charges, new Charge(shards.get(transaction.id.shard()), totalBytes, isCommit, NO_NODE_IDS));
+    int[] nodeIds =
+        writes.stream().mapToInt(write -> getLeaderId(write.groupId)).distinct().toArray();
+    addCharge(charges, new Charge(total, totalBytes, isCommit, nodeIds));
   }
 
   /** Returns the credit of all flushes of {@code transaction}. */
@@ -288,6 +349,7 @@ public final class ProducerCredits {
     }
     for (Charge charge : progress.charges) {
       charge.account().removeCharge(charge.costBytes(), charge.isCommit(), isServed, nowNanos);
+      dominance.addFlush(charge.nodeIds(), -charge.costBytes());
     }
     progress.charges.clear();
   }
@@ -318,6 +380,7 @@ public final class ProducerCredits {
     if (overloadedAccounts.removeIf(account -> !account.isOverloaded())) {
       updateOverloadedBrokers();
     }
+    dominantNodeId = overloadedAccounts.isEmpty() ? NO_NODE : findDominantNodeId(/* addedBytes= */ 0);
   }
 
   /** The total account counts every refusal, or a destination's would hide a large overload. */
@@ -333,7 +396,7 @@ public final class ProducerCredits {
   }
 
   void applyMetadataChange() {
-    accountsByTopic.clear();
+    leadersByTopic.clear();
   }
 
   void applyGrants(GatewayStatus status) {
@@ -380,6 +443,7 @@ public final class ProducerCredits {
       hasReducedCredit |= account.getGrantNanos() < maxNanos;
     }
     long shardGrantNanos = findMedianGrantNanos(shards);
+    hasLoadedShard = shardGrantNanos < conditions.timing.getRecoveryCreditNanos();
     total.setShardGrantNanos(shardGrantNanos);
     total.setGrantNanos(Math.min(shardGrantNanos, findMedianGrantNanos(brokersByLoop.values())));
   }
@@ -399,11 +463,10 @@ public final class ProducerCredits {
     return conditions.timing.getMaxCreditNanos();
   }
 
-  private void addCharge(
-      List<Charge> charges, CreditAccount account, long costBytes, boolean isCommit) {
-    long nowNanos = clock.getMonotonicNanos();
-    account.addCharge(costBytes, isCommit, nowNanos);
-    charges.add(new Charge(account, costBytes, isCommit));
+  private void addCharge(List<Charge> charges, Charge charge) {
+    charge.account().addCharge(charge.costBytes(), charge.isCommit(), clock.getMonotonicNanos());
+    dominance.addFlush(charge.nodeIds(), charge.costBytes());
+    charges.add(charge);
   }
 
   private boolean hasCredit(CreditAccount account) {
@@ -451,14 +514,18 @@ public final class ProducerCredits {
         overloadedAccounts.stream()
             .filter(account -> account != total && !shards.contains(account))
             .toList();
-    if (overloadedBrokers.isEmpty()) {
-      accountsByTopic.clear();
+    if (overloadedAccounts.isEmpty()) {
+      leadersByTopic.clear();
     }
+  }
+
+  private int getLeaderId(int groupId) {
+    return requireNonNull(view.getMetadata().getPartition(groupId)).leaderId();
   }
 
   /** Partitions without a leader share accounts. */
   private CreditAccount getLeaderAccount(int groupId) {
-    int leaderId = requireNonNull(view.getMetadata().getPartition(groupId)).leaderId();
+    int leaderId = getLeaderId(groupId);
     int loopCount = loopCountsByNodeId.getOrDefault(leaderId, view.getLoopCount());
     return getLoopAccount(leaderId, GroupIds.getLoopIndex(groupId, loopCount));
   }
