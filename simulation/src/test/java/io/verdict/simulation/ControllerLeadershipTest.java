@@ -10,6 +10,8 @@ import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.metadata.Impairment.Cause;
 import io.verdict.protocol.net.Connection;
 import io.verdict.server.runtime.ShardPacketBudget;
+import io.verdict.testkit.history.Event.Api;
+import io.verdict.testkit.history.Event.Intent;
 import io.verdict.testkit.simulator.DiskOperation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Elected leaderships leave a failed or impaired controller. Node N leads group N at first. */
 class ControllerLeadershipTest {
@@ -347,6 +350,21 @@ class ControllerLeadershipTest {
     load.measureLatencies(Duration.ofSeconds(5));
 
     assertThat(getLeaderIds()).doesNotContain(shardLeader.getNodeId());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2_250, 3_000, 3_500})
+  void leaderWithASlowProcessorResignsDespiteItsLongIterations(int messageCostMicros) {
+    SimulatedProducer producer = scenario.openProducer();
+    load.measureLatencies(Duration.ofSeconds(4));
+
+    shardLeader.getProcess().setMessageCost(Duration.ofNanos(1_000L * messageCostMicros));
+    for (int index = 0; index < 350; index++) {
+      scenario.startCheckout(producer, Api.COMMIT_RECORDS, Intent.COMMIT);
+      scenario.runFor(Duration.ofMillis(20));
+    }
+
+    assertThat(scenario.cluster.findLeader(1)).isNotEqualTo(shardLeader);
   }
 
   @Test

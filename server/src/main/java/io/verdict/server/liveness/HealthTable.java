@@ -140,6 +140,10 @@ public final class HealthTable {
     return getNode(nodeId).roundTripNanos;
   }
 
+  long getQueueDelayNanos(int nodeId) {
+    return getNode(nodeId).queueDelayNanos;
+  }
+
   /** Returns the sum over the node's event loops. */
   int getUtilizationPerMille(int nodeId) {
     return getNode(nodeId).utilizationPerMille;

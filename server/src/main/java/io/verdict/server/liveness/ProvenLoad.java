@@ -110,9 +110,12 @@ public final class ProvenLoad {
 
   private Processor updateProcessor(int nodeId, HealthTable table, long nowNanos) {
     Processor processor = getProcessor(nodeId);
-    // One sample says nothing about the time for which a node was down.
+    // One sample says nothing about the time for which a node was down. But a node that judges
+    // itself takes samples only as often as its queue allows.
     long elapsedNanos =
-        Math.min(nowNanos - processor.sampleNanos, timing.getHeartbeatIntervalNanos());
+        Math.min(
+            nowNanos - processor.sampleNanos,
+            timing.getHeartbeatIntervalNanos() + table.getQueueDelayNanos(nodeId));
     processor.sampleNanos = nowNanos;
     processor.inefficientNanos =
         Longs.constrainToRange(

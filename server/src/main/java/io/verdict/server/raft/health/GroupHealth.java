@@ -163,7 +163,7 @@ public final class GroupHealth {
   public void handleReport(int nodeId, HealthReport report) {
     NodeState node = getNode(nodeId);
     if (report.isCold() && !isCold(nodeId)) {
-      provenLoad.recordRestart(nodeId, host.getNowNanos());
+      provenLoad.recordRestart(nodeId, host.getLoop().getMonotonicNanos());
     }
     node.report = report;
     node.leaderPriority = report.leaderPriority();
@@ -266,7 +266,7 @@ public final class GroupHealth {
             node.slowSinceNanos = host.getLoop().getMonotonicNanos();
           }
           Symptom symptom = node.isUnresponsive ? null : table.findSlowness(nodeId);
-          provenLoad.recordNode(nodeId, table, node.isUnresponsive || symptom != null, nowNanos);
+          provenLoad.recordNode(nodeId, table, node.isUnresponsive || symptom != null, host.getLoop().getMonotonicNanos());
           node.isBusy = provenLoad.isBusy(nodeId, table);
           if (symptom == null || (node.isBusy && symptom.cause() == Cause.SLOW)) {
             symptom = provenLoad.findSlowProcessor(nodeId, table);
