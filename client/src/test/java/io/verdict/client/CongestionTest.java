@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,6 +25,7 @@ import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CongestionTest extends SimulatedClientFixture {
@@ -344,32 +346,45 @@ class CongestionTest extends SimulatedClientFixture {
     assertThat(cluster.decisions.size() - earlierCommitCount).isGreaterThanOrEqualTo(200);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 600})
-  void refusesNoPoissonArrivalIfTheLatencyRisesAboveAReducedGrant(int callerPauseMillis) {
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "a pause of the caller, 600, 0, 0, 80",
+    "a brief surge, 0, 20, 0, 200",
+    "an earlier backlog, 0, 0, 2000, 0"
+  })
+  void keepsItsCreditAboveALatencyThatExceedsTheGrantDespite(
+      String description, int callerPauseMillis, int burstCount, int stallMillis, int maxDelayedCount) {
     reduceShardCredit();
-    List<CompletableFuture<Outcome>> calls = new ArrayList<>();
+    Random random = new Random(1);
+    List<Long> latenciesMillis = new ArrayList<>();
     ArrayDeque<Integer> dueSteps = new ArrayDeque<>();
     int requestCount = 0;
-    int delayedCount = 0;
+    int dueCallCount = 0;
 
-    // 67 calls arrive per second, and the caller pauses every 3 s. After 5 s a commit takes 400 ms.
-    for (int step = 0; step < 6_000; step++) {
+    // 67 calls arrive per second. From 5 s on a commit takes 450 ms. Pauses and bursts
+    // repeat every 3 s, and the stall begins at 10 s.
+    for (int step = 0; step < 8_000; step++) {
       if (step == 1_000) {
         cluster.holdFilter = CommitTransaction.class::isInstance;
         requestCount = cluster.getRequests(CommitTransaction.class).size();
       }
-      delayedCount += simulator.getRandom().nextInt(3) == 0 ? 1 : 0;
-      if (step % 600 < 600 - callerPauseMillis / 5) {
-        for (; delayedCount > 0; delayedCount--) {
-          calls.add(
-              producer.commitRecordsAsync("key-" + calls.size(), createRecords("x".repeat(2_000))));
-          runForMillis(0);
-        }
+      dueCallCount += random.nextInt(3) == 0 ? 1 : 0;
+      dueCallCount += step >= 2_000 && step % 600 == 0 ? burstCount : 0;
+      for (; dueCallCount > 0 && step % 600 < 600 - callerPauseMillis / 5; dueCallCount--) {
+        long startNanos = loop.getMonotonicNanos();
+        var unused =
+            producer
+                .commitRecordsAsync(step + "-" + dueCallCount, createRecords("x".repeat(2_000)))
+                .thenAccept(
+                    outcome ->
+                        latenciesMillis.add(
+                            isRefusal(outcome)
+                                ? Long.MAX_VALUE
+                                : (loop.getMonotonicNanos() - startNanos) / 1_000_000));
       }
       runForMillis(5);
       while (step >= 1_000 && requestCount < cluster.getRequests(CommitTransaction.class).size()) {
-        dueSteps.add(step + 80);
+        dueSteps.add(Math.max(step + 90, step >= 2_000 ? 2_000 + stallMillis / 5 : 0));
         requestCount++;
       }
       while (!dueSteps.isEmpty() && dueSteps.getFirst() <= step) {
@@ -378,7 +393,10 @@ class CongestionTest extends SimulatedClientFixture {
       }
     }
 
-    assertThat(calls.stream().filter(call -> isRefusal(call.getNow(null))).count()).isZero();
+    assertThat(latenciesMillis).doesNotContain(Long.MAX_VALUE);
+    assertThat(latenciesMillis.stream().skip(1_500).filter(millis -> millis > 600).count())
+        .as("the delayed calls among the last 1,200")
+        .isLessThanOrEqualTo(maxDelayedCount);
   }
 
   @Test

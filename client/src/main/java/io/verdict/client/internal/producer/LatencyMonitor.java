@@ -3,8 +3,8 @@ package io.verdict.client.internal.producer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
- * The time from a commit's first write to its answer, both lately and without load. A credit time
- * below the latter would reduce the throughput although no node is busy. Confined to the event
+ * The time from a commit's first write to its answer, both lately and without an overload. A credit
+ * time below the latter would reduce the throughput although the cluster can serve it. Confined to the event
  * loop.
  */
 final class LatencyMonitor {
