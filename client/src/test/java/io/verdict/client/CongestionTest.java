@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
@@ -423,6 +424,53 @@ class CongestionTest extends SimulatedClientFixture {
     assertThat(waitingCalls).allMatch(call -> awaitResult(call) instanceof Committed);
     assertThat(((Committed) awaitResult(laterCall)).positions().get(0).offset())
         .isLessThan(((Committed) awaitResult(lastCall)).positions().get(0).offset());
+  }
+
+  @Test
+  void admitsRecordsWithoutAKeyForAnotherTopicWhileOneBrokerHasNoCredit() {
+    cluster.poolShareBytes = POOL_SHARE_BYTES;
+    cluster.grants = List.of(new CreditGrant(/* nodeId= */ 2, 0, 1, MIN_CREDIT_MILLIS));
+    cluster.createTopic("audit");
+    runForMillis(1_000);
+    cluster.holdFilter =
+        message ->
+            message instanceof BrokerMessage.Write write
+                && write.groupId() == GroupIds.FIRST_PARTITION;
+    startKeyedCalls(producer, "waiting", 5);
+
+    var sameTopicCall =
+        producer.commitRecordsAsync("same", List.of(new ProducerRecord<>("orders", "value")));
+    var laterCall = producer.commitRecordsAsync("later", List.of(createRecord(1, "value")));
+    var otherTopicCall =
+        producer.commitRecordsAsync("other", List.of(new ProducerRecord<>("audit", "value")));
+    runForMillis(50);
+
+    assertThat(otherTopicCall.getNow(null)).isInstanceOf(Committed.class);
+    assertThat(List.of(sameTopicCall, laterCall))
+        .as("calls that may share a partition with an earlier one")
+        .noneMatch(CompletableFuture::isDone);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 30})
+  void refusesNoSurgeThatAnUnloadedClusterWithASlowNetworkCanServe(int earlierCallsPerSecond) {
+    simulator.getNetwork().setDelay(Duration.ofMillis(110), Duration.ofMillis(170));
+    VerdictProducer<String, String> distant =
+        openProducer(Map.of("max.in.flight.transactions", 20_000));
+    cluster.poolShareBytes = 256 << 10;
+    for (int index = 0; index < 3 * earlierCallsPerSecond; index++) {
+      startKeyedCalls(distant, "earlier-" + index, 1);
+      runForMillis(1_000 / earlierCallsPerSecond);
+    }
+
+    List<CompletableFuture<Outcome>> calls = new ArrayList<>();
+    for (int step = 0; step < 800; step++) {
+      calls.addAll(startKeyedCalls(distant, "step-" + step, 25));
+      runForMillis(5);
+    }
+
+    assertThat(calls.stream().filter(call -> !(awaitResult(call) instanceof Committed)).count())
+        .isZero();
   }
 
   @Test

@@ -6,7 +6,9 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.timing.CreditTiming;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -65,6 +67,9 @@ public final class AdmissionQueue {
 
   /** The partitions of {@link #skippedEntries}, and {@link #ALL_FLUSHES} if one is a flush. */
   private final IntHashSet blockedGroupIds = new IntHashSet();
+
+  /** The topics of {@link #skippedEntries}, and whether any partition of each may be affected. */
+  private final Map<String, Boolean> isWhollyBlockedByTopic = new HashMap<>();
 
   // A period starts after the burst that began the backlog, after a stall, and after the previous
   // period.
@@ -125,6 +130,7 @@ public final class AdmissionQueue {
       entries.addFirst(skippedEntries.removeLast());
     }
     blockedGroupIds.clear();
+    isWhollyBlockedByTopic.clear();
     credits.publishCredits(waitingBytes);
   }
 
@@ -152,9 +158,12 @@ public final class AdmissionQueue {
       return true;
     }
     for (SerializedRecord record : entry.records()) {
-      int groupId = credits.findGroupId(record);
-      if (groupId < 0 || blockedGroupIds.contains(groupId)) {
-        return false;
+      Boolean isWhollyBlocked = isWhollyBlockedByTopic.get(record.topic());
+      if (isWhollyBlocked != null) {
+        int groupId = credits.findGroupId(record);
+        if (isWhollyBlocked || groupId < 0 || blockedGroupIds.contains(groupId)) {
+          return false;
+        }
       }
     }
     return entry.flush() == null || !blockedGroupIds.contains(ALL_FLUSHES);
@@ -170,10 +179,10 @@ public final class AdmissionQueue {
     }
     for (SerializedRecord record : entry.records()) {
       int groupId = credits.findGroupId(record);
-      if (groupId < 0) {
-        return false;
+      isWhollyBlockedByTopic.merge(record.topic(), groupId < 0, Boolean::logicalOr);
+      if (groupId >= 0) {
+        blockedGroupIds.add(groupId);
       }
-      blockedGroupIds.add(groupId);
     }
     if (entry.flush() != null) {
       blockedGroupIds.add(ALL_FLUSHES);
@@ -273,7 +282,7 @@ public final class AdmissionQueue {
         || (credits.isSaturated(shortage) && credits.hasSteadyDemand() && holdsSurge(waitNanos))) {
       return true;
     }
-    if (credits.isPartOfGeneralStall(shortage)) {
+    if (credits.isPartOfGeneralStall(shortage) || credits.isGrowing(shortage)) {
       startPeriod(/* isStanding= */ false);
     } else if (nowNanos - periodStartNanos >= timing.getStandingBacklogNanos()) {
       startPeriod(getBacklogBytes() > MAX_REMAINING_FRACTION * periodStartBacklogBytes);

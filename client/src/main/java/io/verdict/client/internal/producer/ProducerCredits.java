@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -78,9 +79,8 @@ public final class ProducerCredits {
   /** In bytes per nanosecond. */
   private double rateBeforeOverload;
 
-  // Of the latest period with a surge or an overload of the total account.
+  /** Of the latest surge or overload of the total account. */
   private long surgeStartNanos;
-  private long surgeEndNanos = Long.MIN_VALUE;
 
   ProducerCredits(Clock clock, GatewayClient view, int shardCount) {
     this.clock = clock;
@@ -129,7 +129,11 @@ public final class ProducerCredits {
   /** Returns false for an unknown topic, so that the event loop decides and makes it known. */
   public boolean mayNeedDominantBroker(String topic, IntUnaryOperator selectPartition) {
     Leader leader = findLeader(topic, selectPartition);
-    return leader == null ? leadersByTopic.containsKey(topic) : leader.nodeId() == dominantNodeId;
+    Stream<Leader> candidates =
+        leader != null
+            ? Stream.of(leader)
+            : Stream.ofNullable(leadersByTopic.get(topic)).flatMap(Arrays::stream);
+    return candidates.anyMatch(candidate -> candidate.nodeId() == dominantNodeId);
   }
 
   private @Nullable Leader findLeader(String topic, IntUnaryOperator selectPartition) {
@@ -167,10 +171,18 @@ public final class ProducerCredits {
    */
   boolean isSaturated(CreditAccount account) {
     CreditTiming timing = conditions.timing;
-    long queuedNanos = Math.max(timing.getMinCreditNanos() * 2 / 3, conditions.pathCreditNanos);
+    double queuedNanos =
+        Math.max(
+            (double) getQueuedNanos(),
+            SURGE_CREDIT_FACTOR * estimatePathNanos());
     return account.isReduced()
         && (account.getGrantNanos() < timing.getRecoveryCreditNanos()
             || latency.getRecentNanos() > queuedNanos);
+  }
+
+  /** Returns whether only the initial limit of a surge holds calls back, and no queue does. */
+  boolean isGrowing(CreditAccount account) {
+    return isSurging() && account.isReduced() && !isSaturated(account) && !isThrottled();
   }
 
   /** Returns the group id of the record's partition, or -1 if that is not determined yet. */
@@ -223,10 +235,17 @@ public final class ProducerCredits {
 
   private boolean avoidsDominantBroker(List<SerializedRecord> records) {
     int nodeId = findDominantNodeId(computeCostBytes(records));
-    return nodeId != NO_NODE
-        && records.stream()
-            .mapToInt(this::findGroupId)
-            .allMatch(groupId -> groupId >= 0 && getLeaderId(groupId) != nodeId);
+    return nodeId != NO_NODE && records.stream().noneMatch(record -> mayNeedBroker(record, nodeId));
+  }
+
+  private boolean mayNeedBroker(SerializedRecord record, int nodeId) {
+    int groupId = findGroupId(record);
+    if (groupId >= 0) {
+      return getLeaderId(groupId) == nodeId;
+    }
+    TopicMetadata topic = view.getMetadata().getTopic(record.topic());
+    return topic == null
+        || Arrays.stream(topic.groupIds()).anyMatch(id -> getLeaderId(id) == nodeId);
   }
 
   private void publishLeaders(List<SerializedRecord> records) {
@@ -354,14 +373,32 @@ public final class ProducerCredits {
     progress.charges.clear();
   }
 
+  private boolean hasReportedQueue() {
+    return total.getGrantNanos() < conditions.timing.getRecoveryCreditNanos();
+  }
+
+  /** Returns the latency that shows a queue if the path is short. */
+  private long getQueuedNanos() {
+    return conditions.timing.getMinCreditNanos() * 2 / 3;
+  }
+
+  /**
+   * A first load is a surge, so it yields no usual latency. If none of its commits was fast, and no
+   * node reports a queue, the path is long.
+   */
+  private long estimatePathNanos() {
+    return latency.hasUsualLatency() || latency.getLowestNanos() < getQueuedNanos() || hasReportedQueue()
+        ? latency.getUnloadedNanos()
+        : Math.min(latency.getRecentNanos(), conditions.timing.getMaxUnloadedNanos());
+  }
+
   private void recordLatency(long latencyNanos, long nowNanos) {
     CreditTiming timing = conditions.timing;
     if (!demand.isSurging(nowNanos) && !total.isOverloaded()) {
       // A latency that already includes the nodes' queues needs no margin for them.
-      boolean hasQueue = total.getGrantNanos() < timing.getRecoveryCreditNanos();
       long usualNanos = Math.min(latencyNanos, timing.getMaxUnloadedNanos());
       latency.recordUsualLatency(
-          hasQueue ? (long) (usualNanos / PATH_CREDIT_FACTOR) : usualNanos, nowNanos);
+          hasReportedQueue() ? (long) (usualNanos / PATH_CREDIT_FACTOR) : usualNanos, nowNanos);
     }
     latency.recordLatency(latencyNanos, nowNanos);
     conditions.pathCreditNanos = (long) (PATH_CREDIT_FACTOR * latency.getUnloadedNanos());
@@ -498,13 +535,13 @@ public final class ProducerCredits {
    */
   private long updateSurgeCreditNanos(long nowNanos) {
     CreditTiming timing = conditions.timing;
-    if (nowNanos > surgeEndNanos) {
+    // Even directly after another surge, or a chance one would raise the limit of a real one.
+    if (conditions.maxTotalCreditNanos == Long.MAX_VALUE) {
       surgeStartNanos = nowNanos;
     }
-    surgeEndNanos = nowNanos + timing.getOverloadMemoryNanos();
     double initialNanos =
         Math.max(
-            (double) timing.getMinCreditNanos(), SURGE_CREDIT_FACTOR * latency.getUnloadedNanos());
+            (double) timing.getMinCreditNanos(), SURGE_CREDIT_FACTOR * estimatePathNanos());
     double growth = (double) (nowNanos - surgeStartNanos) / timing.getSurgeGrowthNanos();
     return (long) (initialNanos * (1 + growth * growth));
   }
