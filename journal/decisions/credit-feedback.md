@@ -28,6 +28,8 @@ The medians of `DeferralScheduler` now move by up to a quarter when samples are 
 **The rule is not simpler than the old one.** Three estimates left the nodes, but the producer gained as many. Its constants were chosen in the simulator, on few seeds each.
 The floor of 1.5 s and the cap of 525 ms plus four round trips stay, because `CongestionTest` requires both. So refusals still end that floor.
 
+[Later repairs](../experiments/credit-regressions.md) changed three rows. A caller's pause is no surge. The path's latency is learned at every usual demand. A backlog ends 1 s after the last wait, and a surge that refused nothing leaves none.
+
 ## Results
 
 **The final form has not run on real processes.** These are three alternating runs of an earlier form on `medium`, in memory, together with that day's other changes.
@@ -87,8 +89,8 @@ Each change was added to the previous ones, so these are not independent gains. 
 ## What stands in the way
 
 - **The first two seconds after a stall of all nodes are inefficient.** Brokers then had iterations of up to 1 s, and committed 3,000 to 19,000/s instead of 30,000/s. Callers that hedge after 1 s double the load meanwhile, and must be refused.
-- **Hedged calls are a surge, so half of those refusals come during the stall.** Retries then compete at random, and a few lose until their timeout; that cause is inferred. Refusing nothing during a general stall was not tried.
-- **The refusals at a broker's kill are new, and unexplained.** A small producer's Poisson arrivals may pass for a surge.
+- **Hedged calls are a surge, so half of those refusals come during the stall.** Retries then compete at random, and a few lose until their timeout; that cause is inferred. Refusing nothing during a general stall [gains nothing, and larger heaps end the failures](../experiments/credit-regressions.md#a-stall-with-hedged-calls).
+- **The refusals at a broker's kill were [an error of the report](../bugs/tests/failed-checkout-is-charged-to-later-faults.md).**
 - **A stall of 2 s can outlast a producer's lease,** which refuses calls with `NO_QUORUM`, as promise 7 requires.
 - **Cold nodes lack capacity, which no credit rule adds.** The expected failures for cold starts and starved controllers remain.
 - **A saturated client loop is reported by nobody.** Only the cap of 525 ms plus four round trips bounds it. The rule has not run with 10,000 real producers.

@@ -94,6 +94,7 @@ The broker's failover adds to its backlog, so the onset is worse. Two of the thr
 
 - A host that withholds a processor, and accounts for it as stolen time, does not raise the CPU time. Such a node is judged by its round trip as before, and is still excused while it is saturated at half a core or more.
 - Requests that cost more per message and per byte look like a slow processor, if only one node gets them. They then move once.
+- A slow processor without a queue of about 6 ms is not demoted. A [restarted node](../bugs/cluster/restarted-node-is-demoted-as-slow.md) is excused for a minute.
 - The same goes unnoticed on a cluster whose proven utilization is above 0.8 of a loop.
 
 ## Not built

@@ -19,3 +19,11 @@ Late resolutions are rarer, but remain. **Every run committed fewer calls than 0
 At 2,000/s, all calls committed after 21 s with 0.2.0, and after 24 to 28 s now. At 5,000/s, no build reached that state within the run.
 
 **Test:** `ControllerOverloadTest.commitsEveryAdmittedCallOfAColdStartIntoLoad`, expected to fail, shows the `UNKNOWN` answers. `resolvesInTimeWithLessCapacityThanAnIdleClusterUses` shows a late resolution.
+
+## Release 0.5.0
+
+The script `cold-start-collapses` gives 15,000 checkouts/s to seven new nodes on two cores. With the credit rule of 8178240d, **no admitted call ended as `UNKNOWN`**, in one run with the warm-up and one without.
+It still fails, because the first 15 s commit only 7% and 26% of the final rate. Admission adds no capacity, and the unfinished warm-up competes with the load for its first 5 to 9 s.
+
+**Tried, and not kept:** a smaller pool of credit in the gateways. In the simulated test, 512 KiB left 271 `UNKNOWN` answers, 64 KiB left 7, and 16 KiB none, with 86 commits instead of 60.
+A pool that starts at 16 KiB and grows with the outcomes would thus pass it. It was not built, because it would pace the first bursts of every new cluster, and real processes no longer show the `UNKNOWN` answers.

@@ -6,5 +6,5 @@
 - **Fix.** While seven eighths of the work in flight need one broker, a call that does not need it requires only its own brokers' credit (`DominantBrokerDetector`).
   That bounds the excess to a seventh, without an estimate of any latency. It does not apply under a quota, or while the shards grant reduced credit. The script then had no refusal, and its longest call took 292 ms.
 - **Rejected.** Blaming that broker for every shortage would hide a surge from a producer that writes to one partition. Exempting any call whose brokers have little in flight would exempt every call on a large cluster.
-- **Limits.** Two slow brokers that each hold half of the work still exhaust the credit. So does one, for records without a key or a partition, and behind 128 waiting calls or an overdue flush.
+- **Limits.** Two slow brokers that each hold half of the work still exhaust the credit. One still delays other calls behind 128 waiting ones, or behind an overdue flush.
 - **Test:** `CongestionTest.admitsCallsForOtherPartitionsIfASlowBrokerHasMostOfTheBytes`.
