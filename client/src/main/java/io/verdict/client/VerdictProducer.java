@@ -498,9 +498,11 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
   }
 
   /** Refuses before any record is serialized. */
-  private @Nullable Unknown findRefusal(String key, @Nullable Instant keyCreationTime, List<ProducerRecord<K, V>> records) {
+  private @Nullable Unknown findRefusal(
+      String key, @Nullable Instant keyCreationTime, List<ProducerRecord<K, V>> records) {
     int shard = registry.selectShard(key);
-    RefusedException refusal = avoidsDominantBroker(records) ? registry.findRefusal(shard) : findRefusal(shard);
+    RefusedException refusal =
+        avoidsDominantBroker(records) ? registry.findRefusal(shard) : findRefusal(shard);
     if (refusal == null) {
       return null;
     }
@@ -570,7 +572,11 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
   private boolean avoidsDominantBroker(List<ProducerRecord<K, V>> records) {
     try {
       return session.credits.hasDominantBroker()
-          && records.stream().noneMatch(record -> session.credits.mayNeedDominantBroker(record.topic(), createPartitionSelector(record)));
+          && records.stream()
+              .noneMatch(
+                  record ->
+                      session.credits.mayNeedDominantBroker(
+                          record.topic(), createPartitionSelector(record)));
     } catch (Exception serializerFailure) {
       // The call's own serialization reports it.
       return true;
@@ -579,7 +585,8 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
 
   /** Maps a partition count to the partition of {@code record}. It serializes no value. */
   private IntUnaryOperator createPartitionSelector(ProducerRecord<K, V> record) {
-    return partitionCount -> SerializedRecord.predictPartition(record, keySerializer, partitionCount);
+    return partitionCount ->
+        SerializedRecord.predictPartition(record, keySerializer, partitionCount);
   }
 
   private CommitCall startCommit(Transaction transaction) {

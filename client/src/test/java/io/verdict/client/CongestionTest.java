@@ -354,7 +354,11 @@ class CongestionTest extends SimulatedClientFixture {
     "an earlier backlog, 0, 0, 2000, 0"
   })
   void keepsItsCreditAboveALatencyThatExceedsTheGrantDespite(
-      String description, int callerPauseMillis, int burstCount, int stallMillis, int maxDelayedCount) {
+      String description,
+      int callerPauseMillis,
+      int burstCount,
+      int stallMillis,
+      int maxDelayedCount) {
     reduceShardCredit();
     Random random = new Random(1);
     List<Long> latenciesMillis = new ArrayList<>();

@@ -106,7 +106,8 @@ public final class AdmissionQueue {
 
   /** Calls {@link #drainEntries} once after the answers of this iteration. */
   void scheduleDrain() {
-    if (!isDrainScheduled && (!entries.isEmpty() || !overdueFlushes.isEmpty() || credits.hasOverloadedAccount())) {
+    if (!isDrainScheduled
+        && (!entries.isEmpty() || !overdueFlushes.isEmpty() || credits.hasOverloadedAccount())) {
       isDrainScheduled = true;
       loop.runBeforeFlush(
           () -> {

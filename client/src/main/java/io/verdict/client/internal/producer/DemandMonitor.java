@@ -62,7 +62,8 @@ final class DemandMonitor {
     double usualRate = getExpectedRate(0);
     if (usualRate * elapsedNanos > MIN_PAUSE_CALLS * (double) costBytes) {
       // The calls that a pause has delayed arrive at once, and must only restore the usual rate.
-      double pause = Math.min(elapsedNanos, (double) timing.getRecoveryCreditNanos()) / RECENT_NANOS;
+      double pause =
+          Math.min(elapsedNanos, (double) timing.getRecoveryCreditNanos()) / RECENT_NANOS;
       recentRate -= usualRate * (pause + Math.expm1(-pause));
     }
     if (!isSurging(nowNanos) && hasArrival) {

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * The time from a commit's first write to its answer, both lately and without an overload. A credit
- * time below the latter would reduce the throughput although the cluster can serve it. Confined to the event
- * loop.
+ * time below the latter would reduce the throughput although the cluster can serve it. Confined to
+ * the event loop.
  */
 final class LatencyMonitor {
   /** Weights follow the time, so that the many answers after a stall count as one. */

@@ -172,9 +172,7 @@ public final class ProducerCredits {
   boolean isSaturated(CreditAccount account) {
     CreditTiming timing = conditions.timing;
     double queuedNanos =
-        Math.max(
-            (double) getQueuedNanos(),
-            SURGE_CREDIT_FACTOR * estimatePathNanos());
+        Math.max((double) getQueuedNanos(), SURGE_CREDIT_FACTOR * estimatePathNanos());
     return account.isReduced()
         && (account.getGrantNanos() < timing.getRecoveryCreditNanos()
             || latency.getRecentNanos() > queuedNanos);
@@ -267,7 +265,8 @@ public final class ProducerCredits {
       publishLeaders(records);
     }
     CreditAccount shardAccount = shards.get(shard);
-    CreditAccount shared = !hasTotalCredit() ? total : hasCredit(shardAccount) ? null : shardAccount;
+    CreditAccount shared =
+        !hasTotalCredit() ? total : hasCredit(shardAccount) ? null : shardAccount;
     if (shared != null && !avoidsDominantBroker(records)) {
       return shared;
     }
@@ -348,12 +347,14 @@ public final class ProducerCredits {
     for (Write write : writes) {
       long costBytes =
           requireNonNull(write.batch).length + (long) FIXED_COST_BYTES * write.recordIndexes.length;
-      addCharge(charges, new Charge(getLeaderAccount(write.groupId), costBytes, isCommit, NO_NODE_IDS));
+      addCharge(
+          charges, new Charge(getLeaderAccount(write.groupId), costBytes, isCommit, NO_NODE_IDS));
       totalBytes += costBytes;
       batchBytes += write.batch.length;
     }
     view.getQuota().chargeBytes(batchBytes, clock.getMonotonicNanos());
-    addCharge(charges, new Charge(shards.get(transaction.id.shard()), totalBytes, isCommit, NO_NODE_IDS));
+    addCharge(
+        charges, new Charge(shards.get(transaction.id.shard()), totalBytes, isCommit, NO_NODE_IDS));
     int[] nodeIds =
         writes.stream().mapToInt(write -> getLeaderId(write.groupId)).distinct().toArray();
     addCharge(charges, new Charge(total, totalBytes, isCommit, nodeIds));
@@ -387,7 +388,9 @@ public final class ProducerCredits {
    * node reports a queue, the path is long.
    */
   private long estimatePathNanos() {
-    return latency.hasUsualLatency() || latency.getLowestNanos() < getQueuedNanos() || hasReportedQueue()
+    return latency.hasUsualLatency()
+            || latency.getLowestNanos() < getQueuedNanos()
+            || hasReportedQueue()
         ? latency.getUnloadedNanos()
         : Math.min(latency.getRecentNanos(), conditions.timing.getMaxUnloadedNanos());
   }
@@ -417,7 +420,8 @@ public final class ProducerCredits {
     if (overloadedAccounts.removeIf(account -> !account.isOverloaded())) {
       updateOverloadedBrokers();
     }
-    dominantNodeId = overloadedAccounts.isEmpty() ? NO_NODE : findDominantNodeId(/* addedBytes= */ 0);
+    dominantNodeId =
+        overloadedAccounts.isEmpty() ? NO_NODE : findDominantNodeId(/* addedBytes= */ 0);
   }
 
   /** The total account counts every refusal, or a destination's would hide a large overload. */
@@ -540,8 +544,7 @@ public final class ProducerCredits {
       surgeStartNanos = nowNanos;
     }
     double initialNanos =
-        Math.max(
-            (double) timing.getMinCreditNanos(), SURGE_CREDIT_FACTOR * estimatePathNanos());
+        Math.max((double) timing.getMinCreditNanos(), SURGE_CREDIT_FACTOR * estimatePathNanos());
     double growth = (double) (nowNanos - surgeStartNanos) / timing.getSurgeGrowthNanos();
     return (long) (initialNanos * (1 + growth * growth));
   }

@@ -266,7 +266,11 @@ public final class GroupHealth {
             node.slowSinceNanos = host.getLoop().getMonotonicNanos();
           }
           Symptom symptom = node.isUnresponsive ? null : table.findSlowness(nodeId);
-          provenLoad.recordNode(nodeId, table, node.isUnresponsive || symptom != null, host.getLoop().getMonotonicNanos());
+          provenLoad.recordNode(
+              nodeId,
+              table,
+              node.isUnresponsive || symptom != null,
+              host.getLoop().getMonotonicNanos());
           node.isBusy = provenLoad.isBusy(nodeId, table);
           if (symptom == null || (node.isBusy && symptom.cause() == Cause.SLOW)) {
             symptom = provenLoad.findSlowProcessor(nodeId, table);
