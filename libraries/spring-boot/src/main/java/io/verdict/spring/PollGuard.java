@@ -86,6 +86,9 @@ final class PollGuard implements MethodInterceptor {
   @Override
   public @Nullable Object invoke(MethodInvocation invocation) throws Throwable {
     String methodName = invocation.getMethod().getName();
+    if (methodName.equals("poll")) {
+      firstOffsets.clear(); // The container treats a poll that a wakeup has ended as empty.
+    }
     isClosing |= methodName.equals("unsubscribe") || methodName.equals("close");
     if (isClosing
         && methodName.equals("position")
@@ -96,7 +99,6 @@ final class PollGuard implements MethodInterceptor {
     try {
       Object result = invocation.proceed();
       if (result instanceof ConsumerRecords<?, ?> records) {
-        firstOffsets.clear();
         for (TopicPartition partition : records.partitions()) {
           records.records(partition).stream()
               .findFirst()

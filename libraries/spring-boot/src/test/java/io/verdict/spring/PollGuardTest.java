@@ -3,17 +3,24 @@ package io.verdict.spring;
 import static io.verdict.spring.ListenerFixture.LISTENER_ID;
 import static io.verdict.spring.ListenerFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.kafka.annotation.KafkaListener;
+import org.springframework.kafka.core.ConsumerFactory;
+import org.springframework.kafka.listener.ConsumerAwareRebalanceListener;
+import org.springframework.kafka.listener.KafkaMessageListenerContainer42;
 
 /** An exception outside the listener stops the container if it may have dropped polled records. */
 class PollGuardTest {
@@ -111,6 +118,28 @@ class PollGuardTest {
 
     assertThat(fixture.transactionOffsets)
         .isEqualTo(fixture.getContainer().isRunning() ? List.of(1L, 2L, 3L) : List.of());
+  }
+
+  @ParameterizedTest(name = "isProcessed={0}")
+  @ValueSource(booleans = {false, true})
+  void rewindsOnlyAnUnprocessedPollIfAPositionTimesOut(boolean isProcessed) {
+    fixture.startContext();
+    var container = fixture.factory.createContainer(TOPIC);
+    var factory =
+        (ConsumerFactory<?, ?>)
+            new DirectFieldAccessor(container).getPropertyValue("consumerFactory");
+    Consumer<?, ?> consumer = factory.createConsumer();
+    consumer.subscribe(List.of(TOPIC), new ConsumerAwareRebalanceListener() {});
+    var poller = new KafkaMessageListenerContainer42(consumer);
+    if (isProcessed) {
+      poller.doPoll();
+      consumer.wakeup();
+    }
+    fixture.positionFailure = failOnce(new TimeoutException("The partition is offline"));
+
+    assertThatThrownBy(poller::doPoll).isInstanceOf(TimeoutException.class);
+
+    assertThat(consumer.position(new TopicPartition(TOPIC, 0))).isEqualTo(isProcessed ? 3 : 0);
   }
 
   private static Supplier<@Nullable RuntimeException> failOnce(RuntimeException failure) {
