@@ -104,8 +104,10 @@ The pause now drops those appends. The assertions and the seed are unchanged, 60
 The setup of the expected failure `CompactedRecoveryTest.restoresTheVoteOfASecondFullSurvivor` killed the second survivor before its promotion only by a race. After the speed work, 3 of 8 seeds had promoted it first, against 0 of 8 before.
 The kill then left one of two voters, so the partition waited for that node, as Raft must. The setup now drops that survivor's answers until the kill, and 12 of 12 seeds fail only at the intended assertion. Which change moved the race was not traced.
 
-A reviewer who wrote none of these changes read them, and called two weaker. `SequenceBudgetTest` therefore has its original wait again, with which its seed passes; the other seeds' failures remain unexplained.
-In `ShardFailoverTest`, only the backlog's test now opens the connections first. It still hides the handshake, which is listed as a known issue.
+A reviewer who wrote none of these changes read them, and called two weaker. `SequenceBudgetTest` therefore has its original wait again, with which its seed passes.
+The other seeds fail because the test's precondition does not hold yet. The leader of `audit` follows `orders`, and charges the budget when it applies that write. An idle partition's followers
+do so up to 400 ms after the commit (16 seeds), so the test's wait of 200 ms and the blocked write's latency only sometimes suffice. The product promises no such time, and exceeds the budget by the writes of that interval.
+`ShardFailoverTest` has its original setup again, since [the handshake is gone](../transactions/answers-wait-for-handshake-after-failover.md).
 
 ## The independent check, repeated
 

@@ -63,8 +63,6 @@ class ShardFailoverTest {
 
   @Test
   void backlogOfAFailoverNeedsNoFurtherRoundTrip() {
-    connectControllersToAllGateways();
-    scenario.runFor(ofSeconds(2));
     dropFilter = (target, message) -> isForLeader(target) && message instanceof WriteVote;
     List<CheckoutAttempt> attempts = new ArrayList<>();
     for (int index = 0; index < 60; index++) {
@@ -131,23 +129,6 @@ class ShardFailoverTest {
 
   private boolean isForLeader(String targetHost) {
     return targetHost.equals(leader.getHost());
-  }
-
-  /** The answer to a random gateway that casts no vote could otherwise wait for a handshake. */
-  private void connectControllersToAllGateways() {
-    int maxLoopCount =
-        scenario.cluster.brokers.stream().mapToInt(node -> node.getLoops().size()).max().orElse(0);
-    for (SimulatedNode controller : scenario.cluster.controllers) {
-      for (var loop : controller.getLoops()) {
-        ClusterView view = loop.context().cluster();
-        for (var broker : view.getMetadata().getBrokers()) {
-          for (int index = 0; index < maxLoopCount; index++) {
-            int loopIndex = index;
-            loop.context().loop().execute(() -> view.getConnection(broker.nodeId(), loopIndex));
-          }
-        }
-      }
-    }
   }
 
   private Checkout createCheckout() {

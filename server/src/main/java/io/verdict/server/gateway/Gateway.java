@@ -1,5 +1,7 @@
 package io.verdict.server.gateway;
 
+import org.agrona.collections.Int2IntHashMap;
+import io.verdict.protocol.message.GatewayMessage.VoteBatch;
 import static java.util.Objects.requireNonNull;
 
 import io.verdict.protocol.cluster.ClusterClient;
@@ -80,6 +82,7 @@ public final class Gateway implements ClusterView.Listener {
   private final Map<Connection, Producer> producers = new LinkedHashMap<>();
   private final Long2ObjectHashMap<Producer> producersByClientId = new Long2ObjectHashMap<>();
   private final IntArrayList reroutedGroupIds = new IntArrayList();
+  private final Int2IntHashMap leaderIdsByShardGroup = new Int2IntHashMap(Integer.MIN_VALUE);
 
   /** The metadata version of each producer that the feed does not serve yet. */
   private final Map<Connection, Long> pendingSubscriptions = new LinkedHashMap<>();
@@ -138,6 +141,25 @@ public final class Gateway implements ClusterView.Listener {
         loop.runBeforeFlush(this::announceRoutes);
       }
       reroutedGroupIds.addInt(groupId);
+    }
+    if (GroupIds.isShard(groupId)) {
+      announceReturnPath(groupId);
+    }
+  }
+
+  /**
+   * A shard answers commits on the connections that carry votes. This loop may have none to send,
+   * and its producers' answers would wait for the new leader's handshake.
+   */
+  private void announceReturnPath(int shardGroupId) {
+    int leaderId = cluster.getLeaderId(shardGroupId);
+    int previousLeaderId = leaderIdsByShardGroup.put(shardGroupId, leaderId);
+    if (producers.isEmpty() || previousLeaderId < 0 || previousLeaderId == leaderId) {
+      return;
+    }
+    Connection leader = cluster.getConnection(leaderId, shardGroupId);
+    if (leader != null && leader.supportsVersion(Versions.V4)) {
+      leader.send(new VoteBatch(new long[0], List.of()));
     }
   }
 
