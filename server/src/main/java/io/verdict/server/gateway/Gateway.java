@@ -1,7 +1,5 @@
 package io.verdict.server.gateway;
 
-import org.agrona.collections.Int2IntHashMap;
-import io.verdict.protocol.message.GatewayMessage.VoteBatch;
 import static java.util.Objects.requireNonNull;
 
 import io.verdict.protocol.cluster.ClusterClient;
@@ -23,6 +21,7 @@ import io.verdict.protocol.message.GatewayMessage.OutcomeBatch;
 import io.verdict.protocol.message.GatewayMessage.ProbeGateway;
 import io.verdict.protocol.message.GatewayMessage.QuorumLease;
 import io.verdict.protocol.message.GatewayMessage.RoutesChanged;
+import io.verdict.protocol.message.GatewayMessage.VoteBatch;
 import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
@@ -40,6 +39,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
