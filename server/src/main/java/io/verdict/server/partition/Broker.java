@@ -244,6 +244,13 @@ public final class Broker {
     } else {
       deletionAborts.recordOutcome(push.transactionId());
     }
+    List<Integer> groupIds = context.monitor().takeSecondaryGroupIds(push.transactionId());
+    for (int index = 0; index < groupIds.size(); index++) {
+      Partition secondary = partitions.get(groupIds.get(index));
+      if (secondary != null) {
+        secondary.recordOutcome(push.transactionId(), push.committed());
+      }
+    }
   }
 
   /**

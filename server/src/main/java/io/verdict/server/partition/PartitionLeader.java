@@ -142,11 +142,16 @@ public final class PartitionLeader {
 
   /** Notes that a transaction is still open, so the previous leader had not passed it either. */
   public void confirmOpen(PartitionTransaction transaction) {
-    // Readers have passed a deferred transaction, so it is no such bound.
-    if (transaction.hasOffsets() && transaction.getFirstOffset() < inheritedEndOffset) {
+    if (isUnconfirmed(transaction)) {
       inheritedEndOffset = transaction.getFirstOffset();
       partition.notifyChange();
     }
+  }
+
+  /** Returns whether {@link #confirmOpen} would have an effect. */
+  public boolean isUnconfirmed(PartitionTransaction transaction) {
+    // Readers have passed a deferred transaction, so it is no such bound.
+    return transaction.hasOffsets() && transaction.getFirstOffset() < inheritedEndOffset;
   }
 
   /** Returns a producer's sequence state, including its pending writes. */

@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -49,6 +50,7 @@ public final class BrokerFixture {
   final List<MetadataDelta> metadataLog = new ArrayList<>();
   private int leaderId;
   private int leaderEpoch;
+  private int nextGroupId = GROUP_ID + 1;
 
   public BrokerFixture() {
     this(1, "orders", Map.of());
@@ -105,12 +107,32 @@ public final class BrokerFixture {
                 false)));
   }
 
+  /** Returns the partitions of a new topic on {@code nodeIds}, of which the first leads. */
+  int[] createTopic(int partitionCount, int... nodeIds) {
+    int[] groupIds = IntStream.range(nextGroupId, nextGroupId + partitionCount).toArray();
+    nextGroupId += partitionCount;
+    publishChanges(
+        new MetadataDelta.SetTopic(
+            new TopicMetadata(new UUID(3, nextGroupId), "sink-" + nextGroupId, groupIds, Map.of())),
+        new MetadataDelta.SetReplicas(
+            groupIds,
+            nodeIds,
+            nodeIds,
+            Arrays.stream(nodeIds).mapToObj(id -> new ReplicaId(id, id + 1)).toList()));
+    appointLeader(groupIds, /* leaderEpoch= */ 1, nodeIds[0]);
+    runForMillis(2_000);
+    return groupIds;
+  }
+
   public void appointLeader(int nodeId) {
     leaderId = nodeId;
+    appointLeader(new int[] {GROUP_ID}, ++leaderEpoch, nodeId);
+  }
+
+  void appointLeader(int[] groupIds, int leaderEpoch, int nodeId) {
+    int[] leaderEpochs = Arrays.stream(groupIds).map(unused -> leaderEpoch).toArray();
     long incarnationId = nodes.get(nodeId).getIdentity().incarnationId();
-    publishChanges(
-        new MetadataDelta.SetLeader(
-            new int[] {GROUP_ID}, new int[] {++leaderEpoch}, nodeId, incarnationId));
+    publishChanges(new MetadataDelta.SetLeader(groupIds, leaderEpochs, nodeId, incarnationId));
   }
 
   public void changeLeader(int nodeId) {

@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -136,7 +135,7 @@ class PartitionMemoryTest {
   @Test
   void wideTransactionsLeaveRoomForOthersAndAbortInsteadOfDeadlocking() {
     fixture.restartWithLimit(MemoryUse.OPEN_TRANSACTIONS, 400L * StateAccount.TRANSACTION_BYTES);
-    int[] groupIds = createTopic(100);
+    int[] groupIds = fixture.createTopic(100, 0, 1, 2);
     List<WideTransaction> transactions = new ArrayList<>();
     for (int producerId = 100; producerId < 104; producerId++) {
       transactions.add(new WideTransaction(producerId, groupIds));
@@ -163,7 +162,7 @@ class PartitionMemoryTest {
       withExceptions = MultipleFailuresError.class)
   void transactionsOfMediumWidthLeaveRoomForOthers() {
     fixture.restartWithLimit(MemoryUse.OPEN_TRANSACTIONS, 400L * StateAccount.TRANSACTION_BYTES);
-    int[] groupIds = createTopic(15);
+    int[] groupIds = fixture.createTopic(15, 0, 1, 2);
     List<WideTransaction> transactions = new ArrayList<>();
     for (int producerId = 100; producerId < 130; producerId++) {
       transactions.add(new WideTransaction(producerId, groupIds));
@@ -204,23 +203,6 @@ class PartitionMemoryTest {
         fixture.shard.outcomes.put(id, error == ErrorCode.NONE);
       }
     }
-  }
-
-  private int[] createTopic(int partitionCount) {
-    int[] groupIds =
-        IntStream.rangeClosed(1, partitionCount).map(n -> BrokerFixture.GROUP_ID + n).toArray();
-    int[] nodeIds = {0, 1, 2};
-    fixture.publishChanges(
-        new MetadataDelta.SetTopic(new TopicMetadata(new UUID(3, 3), "sink", groupIds, Map.of())),
-        new MetadataDelta.SetReplicas(
-            groupIds, nodeIds, nodeIds, fixture.getLeader().getReplica().getVoters()),
-        new MetadataDelta.SetLeader(
-            groupIds,
-            IntStream.generate(() -> 1).limit(partitionCount).toArray(),
-            0,
-            fixture.getLeaderNode().getIdentity().incarnationId()));
-    fixture.runForMillis(2_000);
-    return groupIds;
   }
 
   @Test

@@ -196,7 +196,8 @@ public final class PartitionDeferrals {
       return;
     }
     long nowNanos = context.loop().getMonotonicNanos();
-    if (!isBlocked() || !hasSlowFirstTransaction(nowNanos)) {
+    // A scan selects no stock transaction, and thousands of partitions may hold hundreds each.
+    if (!isBlocked() || !state.hasOpenNativeTransaction() || !hasSlowFirstTransaction(nowNanos)) {
       blockingTimeouts.checkBlockers(Map.of());
     } else if (nowNanos >= nextScanNanos) {
       nextScanNanos =

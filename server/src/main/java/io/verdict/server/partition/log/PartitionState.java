@@ -467,6 +467,10 @@ public final class PartitionState {
     return unmarkedTransactions.getOpenTransactions();
   }
 
+  public boolean hasOpenNativeTransaction() {
+    return unmarkedTransactions.hasOpenNativeTransaction();
+  }
+
   /** Returns the transactions with a known outcome whose marker has not been applied. */
   public Collection<PartitionTransaction> getDecidedTransactions() {
     List<PartitionTransaction> transactions = unmarkedTransactions.listTransactions();

@@ -28,6 +28,7 @@ public final class TransactionTable {
 
   private int size;
   private int openCount;
+  private int openNativeCount;
   private @Nullable PartitionTransaction firstOpen;
   private @Nullable PartitionTransaction lastOpen;
 
@@ -101,6 +102,7 @@ public final class TransactionTable {
     linkOpen(lastOpen, transaction);
     linkOpen(transaction, null);
     openCount++;
+    openNativeCount += transaction.isNative ? 1 : 0;
   }
 
   /** Removes a transaction from the open list, and returns whether it was there. */
@@ -112,7 +114,12 @@ public final class TransactionTable {
     transaction.previousOpen = null;
     transaction.nextOpen = null;
     openCount--;
+    openNativeCount -= transaction.isNative ? 1 : 0;
     return true;
+  }
+
+  public boolean hasOpenNativeTransaction() {
+    return openNativeCount > 0;
   }
 
   public @Nullable PartitionTransaction getFirstOpen() {

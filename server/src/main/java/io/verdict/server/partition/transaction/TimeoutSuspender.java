@@ -2,11 +2,13 @@ package io.verdict.server.partition.transaction;
 
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.log.PartitionTransaction;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * Extends the deadlines of stock transactions by the time in which they could not commit: while
@@ -39,12 +41,24 @@ public final class TimeoutSuspender {
     boolean wasPaused =
         elapsedNanos - INTERVAL_NANOS
             > new ReplicationTiming(cluster.getTiming()).getBrokerTimeoutNanos();
+    ClusterDescription description = cluster.getDescription();
+    boolean areShardsAvailable =
+        description != null
+            && IntStream.range(0, description.shardCount())
+                .allMatch(shard -> cluster.hasQuorum(GroupIds.getShardGroupId(shard)));
     for (Partition partition : partitions) {
+      // The metadata counts replicas that are no voters yet, so a leader's own view prevails.
+      boolean isPartitionAvailable =
+          partition.getState().getUnmarkedTransactionCount() == 0
+              || partition.getReplica().hasQuorum()
+              || cluster.hasQuorum(partition.getGroupId());
+      if (!wasPaused && areShardsAvailable && isPartitionAvailable) {
+        continue;
+      }
       for (PartitionTransaction transaction : partition.getState().getUndecidedTransactions()) {
         if (!transaction.isNative) {
-          // The metadata counts replicas that are no voters yet, so a leader's own view prevails.
           boolean isAvailable =
-              (partition.getReplica().hasQuorum() || cluster.hasQuorum(partition.getGroupId()))
+              isPartitionAvailable
                   && cluster.hasQuorum(GroupIds.getShardGroupId(transaction.id.shard()));
           if (wasPaused || !isAvailable) {
             transaction.deadlineNanos += Math.min(elapsedNanos, nowNanos - transaction.openNanos);

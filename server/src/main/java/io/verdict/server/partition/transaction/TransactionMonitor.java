@@ -16,11 +16,16 @@ import io.verdict.server.partition.producer.ProducerEpoch;
 import io.verdict.server.partition.producer.ProducerRegistry;
 import io.verdict.server.runtime.LoopContext;
 import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Object2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * <p>While a shard is overloaded or has no leader, all its transactions are late, and inquiring
  * about each would double its work. So a native transaction, whose outcome is pushed, is late only
  * by comparison with the shard's progress: the opening time of its latest decided transaction.
+ *
+ * <p>Only a few primary watches of a wide transaction are in that queue, and act for its {@link
+ * SecondaryWatches}. See journal/bugs/resources/wide-transactions-stall-event-loops.md.
  */
 public final class TransactionMonitor {
 
@@ -46,12 +54,24 @@ public final class TransactionMonitor {
   /** Inquiries per timer tick that need no sign of a lost push, which an idle shard never gives. */
   private static final int MAX_PROBES_PER_TICK = 32;
 
+  private static final int MAX_PRIMARY_WATCH_COUNT = 4;
+
+  /** After this many checks the loop handles its messages, so that it misses no heartbeat. */
+  private static final int MAX_CHECKS_PER_RUN = 16_384;
+
+  private static final long RUN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private final EventLoop loop;
   private final ClusterView cluster;
   private final ProducerRegistry producers;
   private final ShardSender sender;
 
   private final ArrayDeque<Watch> watches = new ArrayDeque<>();
+
+  private final Object2IntHashMap<TransactionId> primaryCounts = new Object2IntHashMap<>(0);
+
+  /** Each of these transactions has a primary watch. */
+  private final Map<TransactionId, SecondaryWatches> secondaryWatches = new HashMap<>();
 
   /** Recent aborts that arrived before their write was applied. They only save an inquiry. */
   private final Set<TransactionId> earlyAborts = new LinkedHashSet<>();
@@ -60,35 +80,8 @@ public final class TransactionMonitor {
   private final Long2LongHashMap progressNanosByShard = new Long2LongHashMap(Long.MIN_VALUE);
 
   private int probeCount;
-
-  /** The timers of one transaction during one leader epoch. */
-  private static final class Watch {
-    final PartitionLeader leader;
-    final PartitionTransaction transaction;
-    final boolean expectsPush;
-
-    /** The active time from which its producer's silence counts. */
-    long startNanos;
-
-    /** The active time before which a lost contact with the producer is no reason to abort. */
-    long isolationEndNanos = Long.MIN_VALUE;
-
-    long checkNanos;
-    long inquiryNanos;
-    long timeoutReplicationNanos;
-    int inquiryCount;
-    @Nullable AbortReason abortReason;
-
-    Watch(PartitionLeader leader, PartitionTransaction transaction, boolean expectsPush) {
-      this.leader = leader;
-      this.transaction = transaction;
-      this.expectsPush = expectsPush;
-    }
-
-    boolean isActive() {
-      return transaction.status == PartitionTransaction.Status.OPEN && leader.isActive();
-    }
-  }
+  private int checkCount;
+  private boolean isRunScheduled;
 
   private record Inquiry(InquireOutcome message, BooleanSupplier isActive)
       implements ShardSender.Request {
@@ -140,10 +133,70 @@ public final class TransactionMonitor {
             + (mayOutlastCommitCall(transaction)
                 ? timing.getInquiryDelayNanos()
                 : TIMEOUT_REPLICATION_NANOS);
-    watches.add(watch);
-    if (!expectsPush) {
+    if (expectsPush) {
+      watches.add(watch);
+    } else if (tryMakePrimary(watch)) {
+      watches.add(watch);
       sendInquiry(watch, nowNanos);
+    } else {
+      addSecondary(watch, nowNanos);
     }
+  }
+
+  private boolean tryMakePrimary(Watch watch) {
+    int primaryCount = primaryCounts.getValue(watch.transaction.id);
+    watch.isPrimary = primaryCount < MAX_PRIMARY_WATCH_COUNT;
+    if (watch.isPrimary) {
+      primaryCounts.put(watch.transaction.id, primaryCount + 1);
+    }
+    return watch.isPrimary;
+  }
+
+  private void addSecondary(Watch watch, long nowNanos) {
+    secondaryWatches
+        .computeIfAbsent(watch.transaction.id, unused -> new SecondaryWatches())
+        .addWatch(watch, nowNanos);
+  }
+
+  private @Nullable SecondaryWatches findSecondaries(Watch watch) {
+    return watch.isPrimary ? secondaryWatches.get(watch.transaction.id) : null;
+  }
+
+  /** Passes the role of {@code primary} to a secondary watch, if there is one. */
+  private void replacePrimary(Watch primary, long nowNanos) {
+    TransactionId id = primary.transaction.id;
+    SecondaryWatches secondaries = findSecondaries(primary);
+    Watch successor = secondaries == null ? null : secondaries.pollDueWatch(Long.MAX_VALUE);
+    primary.isPrimary = false;
+    if (successor != null) {
+      successor.isPrimary = true;
+      // Nothing has checked whether the successor was cut off too.
+      successor.isolationEndNanos = primary.isolationEndNanos;
+      queueCheck(successor, nowNanos);
+      sendInquiry(successor, nowNanos);
+      return;
+    }
+    secondaryWatches.remove(id);
+    int remainingCount = primaryCounts.removeKey(id) - 1;
+    if (remainingCount > 0) {
+      primaryCounts.put(id, remainingCount);
+    }
+  }
+
+  /**
+   * Returns the partitions that have not inquired about {@code id} themselves. The caller must give
+   * them its outcome.
+   */
+  public List<Integer> takeSecondaryGroupIds(TransactionId id) {
+    SecondaryWatches secondaries = secondaryWatches.isEmpty() ? null : secondaryWatches.remove(id);
+    if (secondaries == null) {
+      return List.of();
+    }
+    Collection<Watch> released = secondaries.getWatches();
+    long nowNanos = loop.getRecentNanos();
+    // A commit that is postponed leaves the transaction open.
+    released.forEach(watch -> queueCheck(watch, nowNanos));
+    return released.stream().map(watch -> watch.leader.getGroupId()).toList();
   }
 
   public void recordDecision(PartitionTransaction transaction) {
@@ -199,15 +252,51 @@ public final class TransactionMonitor {
 
   public void runTimers(long nowNanos) {
     probeCount = 0;
+    if (!isRunScheduled) {
+      runChecks(nowNanos);
+    }
+  }
 
+  private void runChecks(long nowNanos) {
+    isRunScheduled = false;
+    checkCount = 0;
     while (!watches.isEmpty() && watches.getFirst().checkNanos <= nowNanos) {
+      if (checkCount >= MAX_CHECKS_PER_RUN) {
+        isRunScheduled = true;
+        loop.schedule(RUN_PAUSE_NANOS, () -> runChecks(loop.getMonotonicNanos()));
+        return;
+      }
       Watch watch = watches.removeFirst();
       if (watch.isActive()) {
-        checkTransaction(watch, nowNanos);
-        watch.checkNanos = nowNanos + getTiming().getCheckIntervalNanos();
-        watches.add(watch);
+        checkCount++;
+        checkWatch(watch, nowNanos);
+      } else if (watch.isPrimary) {
+        replacePrimary(watch, nowNanos);
       }
     }
+  }
+
+  /** A leader that is cut off cannot tell whether the producer is lost, so it acts for no other. */
+  private void checkWatch(Watch watch, long nowNanos) {
+    boolean needsRole =
+        !watch.isPrimary
+            && !watch.transaction.hasVoted
+            && nowNanos >= watch.inquiryNanos
+            && !watch.leader.isCutOff();
+    if (needsRole && !tryMakePrimary(watch)) {
+      addSecondary(watch, nowNanos);
+      return;
+    }
+    checkTransaction(watch, nowNanos);
+    if (watch.isPrimary && watch.leader.isCutOff()) {
+      replacePrimary(watch, nowNanos);
+    }
+    queueCheck(watch, nowNanos);
+  }
+
+  private void queueCheck(Watch watch, long nowNanos) {
+    watch.checkNanos = nowNanos + getTiming().getCheckIntervalNanos();
+    watches.add(watch);
   }
 
   private void checkTransaction(Watch watch, long nowNanos) {
@@ -221,16 +310,29 @@ public final class TransactionMonitor {
     }
     // Applying the entry would cancel an extension that TimeoutSuspender makes in between.
     boolean isSuspended = !watch.transaction.isNative && !cluster.hasQuorum(getShardGroupId(watch));
-    if (watch.abortReason == null
-        && !isSuspended
-        && watch.transaction.hasKnownTimeout()
-        && nowNanos >= watch.timeoutReplicationNanos) {
-      watch.timeoutReplicationNanos = nowNanos + TIMEOUT_REPLICATION_NANOS;
-      long remainingMillis =
-          TimeUnit.NANOSECONDS.toMillis(watch.transaction.deadlineNanos - nowNanos);
+    if (watch.abortReason != null || isSuspended) {
+      return;
+    }
+    if (nowNanos >= watch.timeoutReplicationNanos) {
+      replicateTimeout(watch, nowNanos);
+    }
+    SecondaryWatches secondaries = findSecondaries(watch);
+    Watch secondary;
+    while (secondaries != null && (secondary = secondaries.pollDueWatch(nowNanos)) != null) {
+      checkCount++;
+      replicateTimeout(secondary, nowNanos);
+      secondaries.queueWatch(secondary, nowNanos);
+    }
+  }
+
+  private static void replicateTimeout(Watch watch, long nowNanos) {
+    watch.timeoutReplicationNanos = nowNanos + TIMEOUT_REPLICATION_NANOS;
+    long remainingNanos = watch.transaction.deadlineNanos - nowNanos;
+    if (watch.transaction.hasKnownTimeout() && remainingNanos > 0) {
       watch.transaction.needsLeadershipCheck |= watch.transaction.isNative;
       watch.leader.appendControlEntry(
-          new ControlEntry.RemainingTimeout(watch.transaction.id, (int) remainingMillis));
+          new ControlEntry.RemainingTimeout(
+              watch.transaction.id, (int) TimeUnit.NANOSECONDS.toMillis(remainingNanos)));
     }
   }
 
@@ -266,7 +368,9 @@ public final class TransactionMonitor {
 
   private @Nullable AbortReason findAbortReason(Watch watch, long nowNanos) {
     PartitionTransaction transaction = watch.transaction;
-    if (nowNanos >= transaction.deadlineNanos) {
+    SecondaryWatches secondaries = findSecondaries(watch);
+    if (nowNanos >= transaction.deadlineNanos
+        || (secondaries != null && secondaries.hasExpiredWatch(nowNanos))) {
       return AbortReason.TIMED_OUT;
     }
     // An isolated leader may have a successor that the producer reaches. The shard would still obey
@@ -291,6 +395,10 @@ public final class TransactionMonitor {
     boolean isSent =
         inquireOutcome(watch.leader, watch.transaction.id, watch.abortReason, watch::isActive);
     watch.inquiryCount = isSent && cluster.hasQuorum(shardGroupId) ? watch.inquiryCount + 1 : 0;
+    SecondaryWatches secondaries = findSecondaries(watch);
+    if (secondaries != null) {
+      secondaries.recordInquiry(watch, UNANSWERED_INQUIRY_COUNT);
+    }
   }
 
   public void inquireOutcome(
