@@ -4,18 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.BrokerMessage.ProducerPing;
 import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.BrokerMessage.WriteResponse;
+import io.verdict.protocol.message.GatewayMessage.CommitPart;
+import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
+import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.partition.log.StateAccount;
 import io.verdict.server.partition.producer.ProducerEpoch;
 import io.verdict.server.runtime.MemoryUse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -24,6 +32,7 @@ import org.opentest4j.MultipleFailuresError;
 /** Whatever producers send, a broker refuses the excess of its budgets, and frees them later. */
 class PartitionMemoryTest {
   private static final int PRODUCER_COUNT = 40;
+  private static final Peer CLIENT = new Peer(null, Peer.ANONYMOUS, 0, 1, Versions.LATEST);
 
   private final BrokerFixture fixture = new BrokerFixture();
   private final ScriptedProducer producer = new ScriptedProducer(fixture, 7, 1);
@@ -157,9 +166,6 @@ class PartitionMemoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a transaction with under 16 replicas on an event loop does not count as wide",
-      withExceptions = MultipleFailuresError.class)
   void transactionsOfMediumWidthLeaveRoomForOthers() {
     fixture.restartWithLimit(MemoryUse.OPEN_TRANSACTIONS, 400L * StateAccount.TRANSACTION_BYTES);
     int[] groupIds = fixture.createTopic(15, 0, 1, 2);
@@ -174,7 +180,92 @@ class PartitionMemoryTest {
 
     ErrorCode error = producer.sendAndWait(producer.createWrite("small")).error();
 
-    assertAll(() -> assertThat(error).isEqualTo(ErrorCode.NONE));
+    assertThat(error).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void furtherBatchesOfAWideTransactionLeaveRoomForOthers() {
+    fixture.restartWithLimit(MemoryUse.OPEN_TRANSACTIONS, 30L * StateAccount.TRANSACTION_BYTES);
+
+    writeBatchesUntilRefused(fixture.createTopic(20, 0, 1, 2));
+
+    producer.commitValues("small");
+  }
+
+  @Test
+  void noOpenTransactionTakesTheMemoryOfTheCommitCalls() {
+    fixture.restartWithLimit(MemoryUse.OPEN_TRANSACTIONS, 30L * StateAccount.TRANSACTION_BYTES);
+    writeBatchesUntilRefused(fixture.createTopic(1, 0, 1, 2));
+
+    producer.sendMessage(
+        new VotingWrite(
+            producer.createWrite("checkout"),
+            new CommitPart(0, 1, new byte[1]),
+            new ReturnAddress(0, 0, 1)));
+    fixture.runForMillis(100);
+
+    assertThat(fixture.getLeader().getLogEndOffset()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a broker does not know that a transaction which it refuses holds memory elsewhere",
+      withExceptions = MultipleFailuresError.class)
+  void transactionsThatWaitForEachOthersBrokerAbortInsteadOfDeadlocking() {
+    fixture.restartWithLimit(MemoryUse.OPEN_TRANSACTIONS, 40L * StateAccount.TRANSACTION_BYTES);
+    int[] groupIds = {fixture.createTopic(1, 0)[0], fixture.createTopic(1, 3)[0]};
+    List<List<Write>> admittedWrites = List.of(new ArrayList<>(), new ArrayList<>());
+    for (int count = 0; count < 80; count++) {
+      Write write = createFirstWrite(100 + count, groupIds[count % 2]);
+      if (sendToNode(count % 2 * 3, write) == ErrorCode.NONE) {
+        admittedWrites.get(count % 2).add(write);
+      }
+    }
+    assertThat(admittedWrites).allSatisfy(writes -> assertThat(writes).hasSizeBetween(1, 39));
+
+    Set<ErrorCode> errors = new HashSet<>();
+    for (int round = 0; round < 40; round++) {
+      for (int side = 0; side < 2; side++) {
+        for (Write write : admittedWrites.get(side)) {
+          long producerId = write.transactionId().producerId();
+          new RecordingConnection(CLIENT)
+              .deliverMessage(fixture.nodes.get(side * 3), new ProducerPing(producerId, 1));
+          errors.add(sendToNode((1 - side) * 3, createFirstWrite(producerId, groupIds[1 - side])));
+        }
+      }
+      fixture.runForMillis(500);
+    }
+    assertThat(errors).contains(ErrorCode.OVERLOADED);
+
+    assertAll(() -> assertThat(errors).contains(ErrorCode.WRITE_REJECTED));
+  }
+
+  private static Write createFirstWrite(long producerId, int groupId) {
+    TransactionId id = new TransactionId(producerId, 1, 0, 0);
+    return new Write(groupId, id, 0, 0, 60_000, BrokerFixture.createBatch("a"));
+  }
+
+  private ErrorCode sendToNode(int nodeId, Write write) {
+    RecordingConnection connection = new RecordingConnection(CLIENT);
+    connection.deliverMessage(fixture.nodes.get(nodeId), write);
+    fixture.runUntil(() -> !connection.responses.isEmpty());
+    return ((WriteResponse) connection.responses.get(0)).error();
+  }
+
+  /** Adds batches of one transaction to each of {@code groupIds} in turn. */
+  private void writeBatchesUntilRefused(int[] groupIds) {
+    ScriptedProducer owner = new ScriptedProducer(fixture, 100, 1);
+    Write first = owner.createWrite("a");
+    ErrorCode error = ErrorCode.NONE;
+    for (int count = 0; error == ErrorCode.NONE; count++) {
+      int groupId = groupIds[count % groupIds.length];
+      long sequence = count / groupIds.length;
+      owner.sendMessage(new ProducerPing(100, 1));
+      Write write =
+          new Write(groupId, first.transactionId(), sequence, sequence, 60_000, first.batch());
+      error = owner.sendAndWait(write).error();
+    }
+    assertThat(error).isEqualTo(ErrorCode.OVERLOADED);
   }
 
   /** Writes to each partition in turn, and retries OVERLOADED. */

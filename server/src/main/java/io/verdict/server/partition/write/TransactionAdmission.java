@@ -13,16 +13,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which transactional writes of one event loop get the end of the budget for open
- * transactions. Wide transactions are refused first, so that they cannot stop the others.
+ * transactions. Wider transactions are refused first, so that they cannot stop the others.
  */
 public final class TransactionAdmission {
   /** A transaction is wide once this many of the loop's replicas hold it. */
   private static final int WIDE_REPLICA_COUNT = 16;
 
-  private static final double MAX_WIDE_USAGE = 3.0 / 4;
+  private static final int MEDIUM_REPLICA_COUNT = 4;
 
-  /** The remainder lets the open transactions complete their writes. */
-  private static final double MAX_NEW_USAGE = 7.0 / 8;
+  // Each limit leaves memory to the kinds of write that follow it.
+  private static final double MAX_WIDE_USAGE = 12.0 / 16;
+  private static final double MAX_MEDIUM_USAGE = 13.0 / 16;
+  private static final double MAX_NEW_USAGE = 14.0 / 16;
+
+  /** The remainder is for the writes that carry a commit, which end without further memory. */
+  private static final double MAX_NARROW_USAGE = 15.0 / 16;
 
   private static final long RECOUNT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -46,25 +51,30 @@ public final class TransactionAdmission {
    */
   public ErrorCode admitWrite(StateAccount account, WriteRequest request, boolean isOpen) {
     double usage = account.getTransactionUsage();
-    if (usage <= MAX_WIDE_USAGE || (isOpen && usage < 1)) {
+    if (usage <= (isOpen ? MAX_MEDIUM_USAGE : MAX_WIDE_USAGE)) {
       return ErrorCode.NONE;
     }
     if (request.carriesCommit()) {
       // These writes are few and are sent together, so the checkouts need no counts.
-      return usage <= MAX_NEW_USAGE ? ErrorCode.NONE : ErrorCode.OVERLOADED;
+      return usage < 1 ? ErrorCode.NONE : ErrorCode.OVERLOADED;
     }
     TransactionId id = request.transactionId();
     Object2IntHashMap<TransactionId> counts = getReplicaCounts();
-    int replicaCount = counts.getValue(id);
-    if (replicaCount == 0
-        ? usage <= MAX_NEW_USAGE
-        : replicaCount < WIDE_REPLICA_COUNT && usage < 1) {
-      counts.put(id, replicaCount + 1);
+    int replicaCount = Math.max(counts.getValue(id), isOpen ? 1 : 0);
+    if (usage <= getMaxUsage(replicaCount)) {
+      counts.put(id, replicaCount + (isOpen ? 0 : 1));
       return ErrorCode.NONE;
     }
     return replicaCount > 0 && account.holdsManyTransactions() && waits.recordRefusal(id)
         ? ErrorCode.WRITE_REJECTED
         : ErrorCode.OVERLOADED;
+  }
+
+  private static double getMaxUsage(int replicaCount) {
+    if (replicaCount >= MEDIUM_REPLICA_COUNT) {
+      return replicaCount >= WIDE_REPLICA_COUNT ? MAX_WIDE_USAGE : MAX_MEDIUM_USAGE;
+    }
+    return replicaCount == 0 ? MAX_NEW_USAGE : MAX_NARROW_USAGE;
   }
 
   private Object2IntHashMap<TransactionId> getReplicaCounts() {
