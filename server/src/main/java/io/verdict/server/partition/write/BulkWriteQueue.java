@@ -16,6 +16,9 @@ final class BulkWriteQueue {
   /** From here on, further requests wait in their connections. */
   private static final int BACKLOG_BYTES = MAX_QUEUED_BYTES / 4;
 
+  /** Exceeds the five requests that a default Java producer has in flight. */
+  private static final double MAX_BYTES_PER_PRODUCER = 6 << 20;
+
   private final BackgroundQueue background;
   private final Int2IntHashMap queuedCountByGroup = new Int2IntHashMap(0);
   private final Long2LongCounterMap queuedCountByProducer = new Long2LongCounterMap(0);
@@ -38,7 +41,9 @@ final class BulkWriteQueue {
 
   private void addProducerWrites(long producerKey, int writeCount) {
     queuedCountByProducer.addAndGet(producerKey, writeCount);
-    background.setBulkProducerCount(queuedCountByProducer.size());
+    // Several producers can share a key, and the queue must drain before their requests time out.
+    int minProducerCount = (int) Math.ceil((double) queuedBytes / MAX_BYTES_PER_PRODUCER);
+    background.setBulkProducerCount(Math.max(queuedCountByProducer.size(), minProducerCount));
   }
 
   void submitWrite(int groupId, byte[] batch, Runnable write) {

@@ -2,6 +2,8 @@ package io.verdict.server.raft.transfer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.raft.context.HostContext;
@@ -9,6 +11,7 @@ import io.verdict.server.raft.context.ReplicaContext;
 import io.verdict.server.runtime.AdaptiveRate;
 import io.verdict.server.runtime.BackgroundQueue;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
@@ -32,7 +35,7 @@ public final class CatchUpThrottle {
   private static final double START_BYTES_PER_SECOND = 8 << 20;
   private static final double MIN_BYTES_PER_SECOND = 2 << 20;
 
-  /** At the least rate, a replica still gains on the logs' ends. */
+  /** At the least rate, each lagging replica of a group still gains on its log's end. */
   private static final double MIN_RATE_PER_APPEND_RATE = 1.5;
 
   /** A few entries per second do not justify a slower catch-up. */
@@ -61,7 +64,7 @@ public final class CatchUpThrottle {
     void start(IntConsumer onComplete);
   }
 
-  private record QueuedRead(Read read, BooleanSupplier isUrgent) {}
+  private record QueuedRead(Read read, int groupId, int nodeId, BooleanSupplier isUrgent) {}
 
   /**
    * @param diskDelaySource the nanoseconds for which writes have recently waited for the disk
@@ -100,14 +103,19 @@ public final class CatchUpThrottle {
     if (nowNanos >= limitEndNanos) {
       rate.setRate(Double.MAX_VALUE);
     } else {
-      rate.updateRate(
-          isDiskBusy,
-          Math.max(MIN_BYTES_PER_SECOND, MIN_RATE_PER_APPEND_RATE * appendBytes / seconds),
-          START_BYTES_PER_SECOND);
+      double minRate = MIN_RATE_PER_APPEND_RATE * countDestinations() * appendBytes / seconds;
+      rate.updateRate(isDiskBusy, Math.max(MIN_BYTES_PER_SECOND, minRate), START_BYTES_PER_SECOND);
     }
     updateNanos = nowNanos;
     appendCount = 0;
     appendBytes = 0;
+  }
+
+  /** Returns the most nodes for which one group has queued reads, and at least 1. */
+  private int countDestinations() {
+    SetMultimap<Integer, Integer> nodeIdsByGroup = HashMultimap.create();
+    queue.forEach(queued -> nodeIdsByGroup.put(queued.groupId(), queued.nodeId()));
+    return nodeIdsByGroup.asMap().values().stream().mapToInt(Collection::size).max().orElse(1);
   }
 
   /**
@@ -141,7 +149,7 @@ public final class CatchUpThrottle {
   }
 
   private void queueRead(Read read, ReplicaContext replica, int nodeId) {
-    QueuedRead queued = new QueuedRead(read, () -> replica.isQuorumWaitingFor(nodeId));
+    QueuedRead queued = new QueuedRead(read, replica.getGroupId(), nodeId, () -> replica.isQuorumWaitingFor(nodeId));
     queue.add(queued);
     if (!GroupIds.isPartition(replica.getGroupId())) {
       loop.schedule(0, () -> startOnceUrgent(queued));

@@ -42,7 +42,7 @@ final class CatchUpThrottleTest {
           (proxy, method, arguments) ->
               switch (method.getName()) {
                 case "getGroupId" -> GroupIds.FIRST_PARTITION;
-                case "getVoters" -> List.of(new ReplicaId(VOTER_ID, 1));
+                case "getVoters" -> List.of(new ReplicaId(VOTER_ID, 1), new ReplicaId(VOTER_ID + 1, 1));
                 case "isQuorumWaitingFor" -> isQuorumWaiting;
                 default -> throw new UnsupportedOperationException(method.getName());
               });
@@ -57,6 +57,15 @@ final class CatchUpThrottleTest {
 
     diskDelayNanos = 0;
     assertThat(measureMebibytesPerSecond(ofSeconds(6))).isBetween(62.0, 66.0);
+  }
+
+  @Test
+  void twoReplicasOfOnePartitionBothGainOnTheLog() {
+    diskDelayNanos = ofMillis(20).toNanos();
+    startCatchUp(/* initialAppendsPerSecond= */ 4_096);
+    loop.execute(() -> submitRead(VOTER_ID + 1));
+
+    assertThat(measureMebibytesPerSecond(ofSeconds(1))).isBetween(11.0, 13.0);
   }
 
   @Test
@@ -102,11 +111,11 @@ final class CatchUpThrottleTest {
                 }
                 throttle.updateRate(loop.getMonotonicNanos());
               });
-          submitRead();
+          submitRead(VOTER_ID);
         });
   }
 
-  private void submitRead() {
+  private void submitRead(int nodeId) {
     throttle.submitRead(
         onComplete ->
             loop.schedule(
@@ -114,10 +123,10 @@ final class CatchUpThrottleTest {
                 () -> {
                   readCount++;
                   onComplete.accept(MIB);
-                  submitRead();
+                  submitRead(nodeId);
                 }),
         replica,
-        VOTER_ID);
+        nodeId);
   }
 
   private double measureMebibytesPerSecond(Duration delay) {
