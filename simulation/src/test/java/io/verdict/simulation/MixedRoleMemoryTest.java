@@ -3,7 +3,6 @@ package io.verdict.simulation;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.server.coordinator.store.ShardMemory;
 import io.verdict.server.runtime.MemoryBudget;
@@ -14,10 +13,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
-/** A node with both roles cannot refuse the state that leaders with other state admit for it. */
+/** A follower cannot refuse the state that leaders with other state admit for it. */
 class MixedRoleMemoryTest {
   private static final long HEAP_BYTES = MemoryConfig.DEFAULT.heapBytes();
 
@@ -42,16 +39,13 @@ class MixedRoleMemoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each leader admits replicated state by its own total, not by its followers'",
-      withExceptions = MultipleFailuresError.class)
   void stateThatDifferentLeadersAdmitFitsTheirCommonFollower() {
     SimulatedCluster cluster = startCluster(3, 7, 0);
 
     long admittedBytes =
         BROKER_USES.stream().mapToLong(use -> getMaxAvailableBytes(cluster.brokers, use)).sum();
 
-    assertAll(() -> assertThat(admittedBytes).isLessThanOrEqualTo(HEAP_BYTES / 8 * 5));
+    assertThat(admittedBytes).isLessThanOrEqualTo(HEAP_BYTES / 8 * 5);
   }
 
   @ParameterizedTest

@@ -25,6 +25,9 @@ public final class NodeMemory {
   /** With this part of their limits, those uses and a controller's fixed bytes fit the total. */
   private static final double MIXED_ROLE_FRACTION = 3.0 / 8;
 
+  /** With this part of their limits, a broker's three uses fit the total. */
+  private static final double UNEQUAL_BROKER_FRACTION = 7.0 / 8;
+
   /** Up to this many nodes, each has a replica of every partition by default. */
   private static final int MAX_EQUAL_NODE_COUNT = 3;
 
@@ -63,16 +66,22 @@ public final class NodeMemory {
   }
 
   /**
-   * Reduces the limits on replicated state while a node with both roles can follow a leader that
-   * holds other state, and whose own total therefore does not protect that node.
+   * Reduces the limits on replicated state while a node can follow a leader that holds other
+   * state, and whose own total therefore does not protect that node.
    */
   public void updateReplicatedLimits(List<Controller> controllers, ClusterMetadata metadata) {
     long sharedNodeCount =
         controllers.stream().filter(node -> metadata.getBroker(node.nodeId()) != null).count();
     long nodeCount = controllers.size() + metadata.getBrokers().size() - sharedNodeCount;
     boolean areNodesEqual = sharedNodeCount == nodeCount && nodeCount <= MAX_EQUAL_NODE_COUNT;
-    double fraction = sharedNodeCount == 0 || areNodesEqual ? 1 : MIXED_ROLE_FRACTION;
+    boolean hasUnequalBrokers = metadata.getBrokers().size() > MAX_EQUAL_NODE_COUNT;
     for (MemoryUse use : REPLICATED_USES) {
+      double fraction = 1;
+      if (sharedNodeCount > 0 && !areNodesEqual) {
+        fraction = MIXED_ROLE_FRACTION;
+      } else if (hasUnequalBrokers && use != MemoryUse.OPEN_PRODUCERS) {
+        fraction = UNEQUAL_BROKER_FRACTION;
+      }
       getBudget(use).setLimitBytes((long) (fraction * config.getLimitBytes(use)));
     }
   }
