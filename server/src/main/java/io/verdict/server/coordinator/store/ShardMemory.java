@@ -12,7 +12,7 @@ import io.verdict.server.runtime.NodeMemory;
  * @param openProducers counts the open epochs and their outcomes against the node's total
  * @param configuredMaxOpenProducers the limit on open epochs whatever the heap
  * @param maxRegistrationBytes the undecided transactions of Kafka producers
- * @param maxPendingWrites the writes that wait for the store's worker
+ * @param maxWriteBytes the writes that wait for the store's worker or for a flush
  * @param maxFilterBytes the filter in front of the stored keys
  */
 public record ShardMemory(
@@ -21,12 +21,10 @@ public record ShardMemory(
     int shardCount,
     int configuredMaxOpenProducers,
     long maxRegistrationBytes,
-    long maxPendingWrites,
+    long maxWriteBytes,
     long maxFilterBytes) {
   /** An open epoch without its outcomes, and its part of a snapshot. */
   public static final int EPOCH_BYTES = 700;
-
-  private static final int STORE_WRITE_BYTES = 160;
 
   public static ShardMemory divideHeap(
       NodeMemory memory, CoordinatorConfig config, int shardCount) {
@@ -48,7 +46,7 @@ public record ShardMemory(
         shardCount,
         config.maxOpenProducers(),
         registrationBytes,
-        writeBytes / STORE_WRITE_BYTES,
+        writeBytes,
         filterBytes);
   }
 

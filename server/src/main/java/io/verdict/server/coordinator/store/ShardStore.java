@@ -35,6 +35,9 @@ public final class ShardStore implements StateMachine.ExternalState {
   /** About 11 MB of heap. Twice as many are buffered only if the disk is full or too slow. */
   static final int FLUSH_ENTRY_COUNT = 250_000;
 
+  private static final int PENDING_WRITE_BYTES = 160;
+  private static final int BUFFERED_ENTRY_BYTES = 44;
+
   /** A copy that pauses for longer needs a new checkpoint. */
   private static final long COPY_IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
 
@@ -301,8 +304,10 @@ public final class ShardStore implements StateMachine.ExternalState {
 
   @Override
   public boolean isBacklogged() {
-    return pendingWriteCount >= memory.maxPendingWrites()
-        || bufferedEntryCount >= 2 * FLUSH_ENTRY_COUNT;
+    long heapBytes =
+        (long) pendingWriteCount * PENDING_WRITE_BYTES
+            + (long) bufferedEntryCount * BUFFERED_ENTRY_BYTES;
+    return heapBytes >= memory.maxWriteBytes() || bufferedEntryCount >= 2 * FLUSH_ENTRY_COUNT;
   }
 
   @Override
@@ -372,7 +377,10 @@ public final class ShardStore implements StateMachine.ExternalState {
   private void flushIfBufferIsFull() {
     boolean wasFlushing = isFlushingFullBuffer;
     bufferedEntryCount = getTables().getBufferedEntryCount();
-    if (bufferedEntryCount >= FLUSH_ENTRY_COUNT && !wasFlushing) {
+    // A buffer that does not flush leaves half of the limit, so a backlog always ends.
+    long maxEntryCount =
+        Math.min(FLUSH_ENTRY_COUNT, memory.maxWriteBytes() / 2 / BUFFERED_ENTRY_BYTES);
+    if (bufferedEntryCount >= maxEntryCount && !wasFlushing) {
       isFlushingFullBuffer = true;
       maintenanceWorker.submit(
           () -> {

@@ -13,7 +13,8 @@ import io.verdict.testkit.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ShardStoreTest {
   private final Simulator simulator = new Simulator(1);
@@ -22,8 +23,10 @@ class ShardStoreTest {
   /** A flush blocks its worker while the disk is full, so that worker's tasks wait here. */
   private final List<Worker.Task> maintenanceTasks = new ArrayList<>();
 
-  @Test
-  void fullDiskRefusesEntriesAndServesReadsUntilSpaceReturns() {
+  /** With 64 shards, 50,000 entries exceed one shard's part of the heap. */
+  @ParameterizedTest
+  @CsvSource({"1, " + 2 * ShardStore.FLUSH_ENTRY_COUNT, "64, 50000"})
+  void fullDiskRefusesEntriesAndServesReadsUntilSpaceReturns(int shardCount, int entryCount) {
     ShardStore store =
         new ShardStore(
             0,
@@ -35,13 +38,13 @@ class ShardStoreTest {
                     new SimulatedKeyValueStores(simulator.getRandom()).openStore(shard)),
             CoordinatorFixture.CONFIG,
             ShardMemory.divideHeap(
-                new NodeMemory(MemoryConfig.DEFAULT), CoordinatorFixture.CONFIG, 1));
+                new NodeMemory(MemoryConfig.DEFAULT), CoordinatorFixture.CONFIG, shardCount));
     KeyRecord record = new KeyRecord.Closed(1, 2);
     List<KeyRecord> readRecords = new ArrayList<>();
 
     runOnLoop(
         () -> {
-          for (int number = 0; number < 2 * ShardStore.FLUSH_ENTRY_COUNT; number++) {
+          for (int number = 0; number < entryCount; number++) {
             store.putPermanentKey("key-" + number, record);
           }
           store.readKey("key-0", readRecords::add);
