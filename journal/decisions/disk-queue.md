@@ -14,8 +14,8 @@ A bulk producer, a returning zone and a key store's copy each ended in seconds o
 | Part | Rule | Code |
 |---|---|---|
 | The signal | Each WAL frame gives the wait of its oldest batch, less the shortest recent interval between frames, which is the unloaded latency. Credits use the minimum over 100 ms, which a stall cannot raise. Background work uses the mean, which a burst raises too. | `DiskQueueMeter` |
-| Bulk writes | A second rate halves above a wait of 5 ms, down to 512 KiB/s per producer and loop. For 5 s after that it grows by 2% per step instead of 10%. | `BackgroundQueue` |
-| Catch-up and store copies | The rate halves above 10 ms, down to 1.5 times the loop's appends or 2 MiB/s. Reads that a quorum waits for have no rate. | `CatchUpThrottle` |
+| Bulk writes | A second rate halves above a wait of 5 ms, down to 512 KiB/s per producer and loop, or [per 6 MiB that wait](../bugs/resources/least-background-rates-ignore-waiting-work.md). For 5 s after that it grows by 2% per step instead of 10%. | `BackgroundQueue` |
+| Catch-up and store copies | The rate halves above 10 ms, down to 1.5 times the loop's appends for each lagging replica of one group, or 2 MiB/s. Reads that a quorum waits for have no rate. | `CatchUpThrottle` |
 | Writeback | A segment is synced after every 2 MiB. A checkpoint spreads the rest over 65% of its interval, at 4 MiB/s or more, unless the disk is full or the WAL exceeds twice the threshold. | `SegmentStore`, `SyncSchedule` |
 | Stalls | A sync's stall counts from the last completed one. A backlog counts only for the time that a quarter of the usual byte rate does not explain. | `BacklogMeter` |
 

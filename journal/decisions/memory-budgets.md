@@ -124,10 +124,10 @@ The joining members of classic groups had a limit per coordinator that was outsi
 
 ## Still outside a budget
 
-- A follower cannot refuse state. On a broker its three limits add up to 71% of the heap, and its requests then get only their guarantees.
+- A follower cannot refuse state. Among at most three brokers its three limits add up to 71% of the heap, which topics with two replicas can reach. Larger clusters [reduce the limits](../bugs/resources/heap-beyond-the-total.md).
 - Among three nodes with both roles, topics with fewer than three replicas give the nodes different state. A node's own sequences then add to what the others admit, up to 5/8 of the heap, beside its key filters.
 - The buffers of native connections are direct memory, which has its own limit.
-- The key store's write buffer takes 11 MB per shard, and 22 MB on a stalled disk, whatever the heap. Pending opens (20,000 per shard) and descriptions (1,000) keep their counts.
+- Pending opens (20,000 per shard) and descriptions (1,000) keep their counts.
 - A relay's return paths are bounded per connection, and not per node.
 - A running checkpoint keeps the unapplied entries that it has captured. G1 rounds each large array up to whole regions, which no budget counts.
 - A Fetch request that waits for a quota counts as its frame, although its decoded form can be several times larger.

@@ -17,9 +17,9 @@
   | One timeout for the whole shortage | Each abort ends the shortage briefly, and so restarts that timeout. |
 
 - **Cost:** a transaction that would have got memory after a longer wait now aborts. While the budget is 3/4 full, an event loop counts its open transactions twice a second, unless it receives only checkouts.
-- **Limit:** an event loop knows only its own replicas. A transaction with fewer than 16 there is not wide, and one with none there waits like a new one. A deadlock of only such transactions lasts until their timeouts.
+- **Limit:** an event loop knows only its own replicas. A transaction with none there waits like a new one, so a deadlock of only such transactions lasts until their timeouts. Narrower transactions got [their own limits](medium-transactions-fill-the-budget.md) later.
 - **At 2 GiB:** with 320 producers, all six processes shared three busy cores. In 150 s, 833 wide transactions committed and 295 aborted, but 238 of 1,981 checkouts were `UNKNOWN`, mostly with `NO_QUORUM`.
   That began at a third of the budget, so it is not this deadlock. By reading, each of up to 490,000 pairs of a transaction and a partition sends an inquiry every second, and logs its remaining timeout every 5 s.
-  Those inquiries also filled `SHARD_MESSAGES`, where they displaced votes. They now leave it an eighth. The load itself remains: one inquiry per transaction and event loop would need the shard to push outcomes to the registered partitions, which was not built.
+  Those inquiries also filled `SHARD_MESSAGES`, where they displaced votes. They now leave it an eighth. The load itself was [a separate bug](wide-transactions-stall-event-loops.md).
 - **Tests:** `PartitionMemoryTest.queuedInquiriesLeaveRoomForVotes`, `PartitionMemoryTest.wideTransactionsLeaveRoomForOthersAndAbortInsteadOfDeadlocking`, `WideRegistrationTest`.
   `openTransactionsAtTheLimitCompleteTheirWritesAndFreeTheBudget` now opens 17 transactions instead of 15, because the limit for new ones has moved from 3/4 to 7/8.
