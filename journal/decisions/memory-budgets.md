@@ -129,7 +129,8 @@ The joining members of classic groups had a limit per coordinator that was outsi
 - The buffers of native connections are direct memory, which has its own limit.
 - Pending opens (20,000 per shard) and descriptions (1,000) keep their counts.
 - A relay's return paths are bounded per connection, and not per node.
-- A running checkpoint keeps the unapplied entries that it has captured. G1 rounds each large array up to whole regions, which no budget counts.
+- A follower's unapplied entries and a running checkpoint's [count against the total](../bugs/resources/heap-beyond-the-total.md), but only its leaders' limits bound them.
+- G1 rounds each large array up to whole regions, which no budget counts.
 - A Fetch request that waits for a quota counts as its frame, although its decoded form can be several times larger.
 - A search for a deferred write holds the batch that it finds, which its `LocateWrite` is not charged for.
 - The replicas themselves and the metadata have only the count limits of `docs/limits.md`.

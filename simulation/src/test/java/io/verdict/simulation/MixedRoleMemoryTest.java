@@ -3,6 +3,7 @@ package io.verdict.simulation;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.server.coordinator.store.ShardMemory;
 import io.verdict.server.runtime.MemoryBudget;
@@ -13,6 +14,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A follower cannot refuse the state that leaders with other state admit for it. */
 class MixedRoleMemoryTest {
@@ -46,6 +49,20 @@ class MixedRoleMemoryTest {
         BROKER_USES.stream().mapToLong(use -> getMaxAvailableBytes(cluster.brokers, use)).sum();
 
     assertThat(admittedBytes).isLessThanOrEqualTo(HEAP_BYTES / 8 * 5);
+  }
+
+  /** With two replicas, each peer shares other partitions with the third broker. */
+  @Test
+  @ExpectedToFail(
+      value = "three brokers keep the full limits, even if their partitions differ",
+      withExceptions = MultipleFailuresError.class)
+  void stateThatTwoPeersAdmitFitsTheThirdBroker() {
+    SimulatedCluster cluster = startCluster(3, 3, 0);
+
+    long admittedBytes =
+        BROKER_USES.stream().mapToLong(use -> getMaxAvailableBytes(cluster.brokers, use)).sum();
+
+    assertAll(() -> assertThat(admittedBytes).isLessThanOrEqualTo(HEAP_BYTES / 8 * 5));
   }
 
   @ParameterizedTest

@@ -79,6 +79,11 @@ public interface LogStore {
     return 0;
   }
 
+  /** Returns the heap of the entries beyond the cache's size, and of a running checkpoint's. */
+  default long getExcessHeapBytes() {
+    return 0;
+  }
+
   /** Returns whether so much is waiting for the disk that new entries must be refused. */
   boolean isBacklogged();
 

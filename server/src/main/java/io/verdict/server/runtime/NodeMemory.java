@@ -65,9 +65,14 @@ public final class NodeMemory {
     total.reserveBytes(bufferBytes);
   }
 
+  /** Counts log entries, which cannot be refused, against the total. The count may be negative. */
+  public void reserveLogBytes(long byteCount) {
+    total.reserveBytes(byteCount);
+  }
+
   /**
-   * Reduces the limits on replicated state while a node can follow a leader that holds other
-   * state, and whose own total therefore does not protect that node.
+   * Reduces the limits on replicated state while a node can follow a leader that holds other state,
+   * and whose own total therefore does not protect that node.
    */
   public void updateReplicatedLimits(List<Controller> controllers, ClusterMetadata metadata) {
     long sharedNodeCount =

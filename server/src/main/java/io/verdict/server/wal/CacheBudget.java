@@ -39,6 +39,11 @@ final class CacheBudget {
     return queuedBytes > budgetBytes;
   }
 
+  /** Returns by how much the entries that cannot be evicted exceed the budget. */
+  long getExcessBytes() {
+    return Math.max(0, totalBytes - budgetBytes);
+  }
+
   void addBytes(long heapBytes) {
     totalBytes += heapBytes;
     while (totalBytes > budgetBytes && !writtenChunks.isEmpty()) {

@@ -41,6 +41,7 @@ final class CheckpointCapture {
   private long endPosition = -1;
 
   private long nextCaptureNanos;
+  private long entryHeapBytes;
 
   /**
    * {@code requestIteration} must call {@link #captureNextLogs} after {@link #LOG_INTERVAL_NANOS}.
@@ -96,12 +97,18 @@ final class CheckpointCapture {
         nextCaptureNanos += LOG_INTERVAL_NANOS;
       }
       groups.add(state);
+      entryHeapBytes += state.entries().stream().mapToLong(EntryCache::getHeapSize).sum();
     }
     for (StoredLog log : capturedLogs) {
       flushingLogs.add(log);
       log.flushExternalState(() -> onFlushed(log));
     }
     requestIteration.run();
+  }
+
+  /** Returns the heap of the captured entries, which applying them no longer frees. */
+  long getEntryHeapBytes() {
+    return entryHeapBytes;
   }
 
   /** Reports the result and returns true, if {@code syncedPosition} covers a finished capture. */

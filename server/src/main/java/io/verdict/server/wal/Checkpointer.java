@@ -206,6 +206,7 @@ final class Checkpointer {
 
   private void onDurable(long startPosition) {
     running = false;
+    stores.forEach(LoopLogStore::releaseCapture);
     durableStartPosition = startPosition;
     checkpointCount.incrementAndGet();
     checkpointNanos.addAndGet(loop.getMonotonicNanos() - lastStartNanos);

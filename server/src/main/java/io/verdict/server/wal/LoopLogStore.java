@@ -51,6 +51,7 @@ final class LoopLogStore implements LogStore {
   private EventLoop.@Nullable Timer lazySyncTimer;
   private List<String> deletedSegmentPaths = new ArrayList<>();
   private @Nullable CheckpointCapture capture;
+  private volatile long capturedHeapBytes;
 
   LoopLogStore(
       NodeStorage storage,
@@ -183,6 +184,11 @@ final class LoopLogStore implements LogStore {
   }
 
   @Override
+  public long getExcessHeapBytes() {
+    return budget.getExcessBytes() + capturedHeapBytes;
+  }
+
+  @Override
   public boolean isBacklogged() {
     long unsyncedBytes = walWriter.getQueuedPosition() - storage.getSyncedWalPosition();
     return unsyncedBytes > config.cacheBytes() / 2
@@ -244,6 +250,11 @@ final class LoopLogStore implements LogStore {
         });
   }
 
+  /** Notes that the latest capture is written. May be called from any thread. */
+  void releaseCapture() {
+    capturedHeapBytes = 0;
+  }
+
   private void endIteration() {
     syncRequested = false;
     if (lazySyncTimer != null) {
@@ -258,6 +269,7 @@ final class LoopLogStore implements LogStore {
     batchBytes = 0;
     if (capture != null) {
       capture.captureNextLogs(endPosition);
+      capturedHeapBytes = capture.getEntryHeapBytes();
     }
   }
 

@@ -100,6 +100,10 @@ public final class BrokerProcess {
     return getIncarnation().memory.getBudget(use).getUsedBytes();
   }
 
+  long getAvailableBytes(MemoryUse use) {
+    return getIncarnation().memory.getBudget(use).getAvailableBytes();
+  }
+
   public Broker getBroker() {
     return Objects.requireNonNull(getIncarnation().broker);
   }

@@ -63,6 +63,26 @@ class PartitionMemoryTest {
   }
 
   @Test
+  void unappliedEntriesOfAFollowerCountAgainstItsTotal() {
+    BrokerProcess follower = fixture.nodes.get(1);
+    follower.memoryConfig =
+        follower.memoryConfig.withLimit(MemoryUse.CONNECTIONS, Integer.MAX_VALUE);
+    fixture.restartAllNodes();
+    producer.commitValues("a");
+    fixture.runForMillis(1_000);
+    long idleBytes = follower.getAvailableBytes(MemoryUse.CONNECTIONS);
+    fixture.simulator.getNetwork().isolateHost("node2");
+    fixture.getLeaderNode().disk.stallFor(Duration.ofMillis(500));
+
+    producer.sendMessage(producer.createWrite("b".repeat(500_000)));
+    fixture.runForMillis(400);
+    assertThat(follower.getAvailableBytes(MemoryUse.CONNECTIONS)).isLessThan(idleBytes - 300_000);
+
+    fixture.runForMillis(10_000);
+    assertThat(follower.getAvailableBytes(MemoryUse.CONNECTIONS)).isGreaterThan(idleBytes - 1_000);
+  }
+
+  @Test
   void writeAboveTheWholeBudgetIsAdmitted() {
     fixture.restartWithLimit(MemoryUse.WRITES, 100_000);
     producer.commitValues("a");

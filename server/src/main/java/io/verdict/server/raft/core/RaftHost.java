@@ -100,6 +100,7 @@ public final class RaftHost implements ReplicaHost, HealthContext {
   private long completedSyncNumber = -1;
   private long electionCount;
   private long uncommittedBytes;
+  private long excessHeapBytes;
 
   private record SyncWaiter(long syncNumber, @Nullable RaftReplica replica, Runnable action) {}
 
@@ -444,6 +445,9 @@ public final class RaftHost implements ReplicaHost, HealthContext {
     }
     batchReceiver.applyDueEntries(nowNanos);
     throttle.updateRate(nowNanos);
+    long previousBytes = excessHeapBytes;
+    excessHeapBytes = store.getExcessHeapBytes();
+    context.memory().reserveLogBytes(excessHeapBytes - previousBytes);
     pollReplicas();
   }
 

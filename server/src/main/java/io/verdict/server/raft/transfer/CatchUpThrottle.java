@@ -149,7 +149,9 @@ public final class CatchUpThrottle {
   }
 
   private void queueRead(Read read, ReplicaContext replica, int nodeId) {
-    QueuedRead queued = new QueuedRead(read, replica.getGroupId(), nodeId, () -> replica.isQuorumWaitingFor(nodeId));
+    QueuedRead queued =
+        new QueuedRead(
+            read, replica.getGroupId(), nodeId, () -> replica.isQuorumWaitingFor(nodeId));
     queue.add(queued);
     if (!GroupIds.isPartition(replica.getGroupId())) {
       loop.schedule(0, () -> startOnceUrgent(queued));

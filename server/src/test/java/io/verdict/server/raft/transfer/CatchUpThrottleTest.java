@@ -42,7 +42,8 @@ final class CatchUpThrottleTest {
           (proxy, method, arguments) ->
               switch (method.getName()) {
                 case "getGroupId" -> GroupIds.FIRST_PARTITION;
-                case "getVoters" -> List.of(new ReplicaId(VOTER_ID, 1), new ReplicaId(VOTER_ID + 1, 1));
+                case "getVoters" ->
+                    List.of(new ReplicaId(VOTER_ID, 1), new ReplicaId(VOTER_ID + 1, 1));
                 case "isQuorumWaitingFor" -> isQuorumWaiting;
                 default -> throw new UnsupportedOperationException(method.getName());
               });
