@@ -24,6 +24,7 @@ for _ in $(seq 60); do grep -q "has timed out\|closed the connection" applicatio
 # A stopped container is a correct result if its restart skips and repeats nothing.
 sleep 3
 if grep -q "Stopping the container" application.log; then
+  [ "${CONTROL:-0}" = 0 ] || { echo "The listener's own failure has stopped the container"; exit 1; }
   sleep 5
   stop_application
   start_application

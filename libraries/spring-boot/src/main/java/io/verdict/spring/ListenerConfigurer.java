@@ -1,5 +1,6 @@
 package io.verdict.spring;
 
+import org.springframework.kafka.event.ConsumerRetryAuthEvent;
 import static java.util.Objects.requireNonNull;
 
 import io.verdict.client.OutcomeProducer;
@@ -100,6 +101,9 @@ final class ListenerConfigurer
     if (event instanceof ConsumerStartingEvent) {
       RollbackGuard.exemptThread();
       stopIfUnsafe(event.getContainer(Object.class));
+    } else if (event instanceof ConsumerRetryAuthEvent
+        && event.getContainer(Object.class) instanceof AbstractMessageListenerContainer<?, ?> container) {
+      PollGuard.stopIfAuthorizationRetryDropsRecords(container);
     } else if (event instanceof ConsumerStoppedEvent) {
       RollbackGuard.releaseThread();
     }

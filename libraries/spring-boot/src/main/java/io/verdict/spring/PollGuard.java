@@ -1,5 +1,7 @@
 package io.verdict.spring;
 
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.AuthorizationException;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -72,9 +74,22 @@ final class PollGuard implements MethodInterceptor {
   static void stopIfRecordsMayBeDropped(Exception failure, MessageListenerContainer container) {
     boolean isHarmless = failure.equals(HARMLESS_FAILURE.get());
     HARMLESS_FAILURE.remove();
-    if (isHarmless) {
-      return;
+    if (!isHarmless) {
+      stopContainer(container, failure);
     }
+  }
+
+  /** With {@code authExceptionRetryInterval}, the error handler does not get such a failure. */
+  static void stopIfAuthorizationRetryDropsRecords(AbstractMessageListenerContainer<?, ?> container) {
+    Exception harmless = HARMLESS_FAILURE.get();
+    HARMLESS_FAILURE.remove();
+    if (new DirectFieldAccessor(container).getPropertyValue(FACTORY_FIELD) instanceof GuardedFactory
+        && !(harmless instanceof AuthorizationException || harmless instanceof AuthenticationException)) {
+      stopContainer(container, /* failure= */ null);
+    }
+  }
+
+  private static void stopContainer(MessageListenerContainer container, @Nullable Exception failure) {
     ExternalFailures.stopContainer(
         container,
         ("The consumer of listener '%s' has failed outside the listener, and may have dropped"

@@ -1,5 +1,7 @@
 package io.verdict.spring;
 
+import org.apache.kafka.common.errors.AuthorizationException;
+import java.time.Duration;
 import static io.verdict.spring.ListenerFixture.LISTENER_ID;
 import static io.verdict.spring.ListenerFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -95,6 +97,26 @@ class PollGuardTest {
 
     fixture.waitForConsumerStop();
     assertThat(fixture.transactionOffsets).containsOnly(1L);
+  }
+
+  @ParameterizedTest(name = "isOfPoll={0}")
+  @ValueSource(booleans = {false, true})
+  void retriesAnAuthorizationOnlyIfAPollHasFailed(boolean isOfPoll) throws InterruptedException {
+    fixture.enableTransactions();
+    fixture.factory.getContainerProperties().setAuthExceptionRetryInterval(Duration.ofMillis(1));
+    var denial = new AuthorizationException("Denied");
+    if (isOfPoll) {
+      fixture.pollFailure = failOnce(denial);
+    } else {
+      fixture.factory.setRecordInterceptor(
+          (record, consumer) -> {
+            throw denial;
+          });
+    }
+
+    runListener(OrderListener.class);
+
+    assertThat(fixture.getContainer().isRunning()).isEqualTo(isOfPoll);
   }
 
   @Test
