@@ -1,6 +1,5 @@
 package io.verdict.spring;
 
-import org.springframework.kafka.event.ConsumerRetryAuthEvent;
 import static java.util.Objects.requireNonNull;
 
 import io.verdict.client.OutcomeProducer;
@@ -20,6 +19,7 @@ import org.springframework.kafka.config.KafkaListenerEndpointRegistry;
 import org.springframework.kafka.core.KafkaTemplate;
 import org.springframework.kafka.core.ProducerFactory;
 import org.springframework.kafka.core.RoutingKafkaTemplate;
+import org.springframework.kafka.event.ConsumerRetryAuthEvent;
 import org.springframework.kafka.event.ConsumerStartingEvent;
 import org.springframework.kafka.event.ConsumerStoppedEvent;
 import org.springframework.kafka.event.KafkaEvent;
@@ -102,7 +102,8 @@ final class ListenerConfigurer
       RollbackGuard.exemptThread();
       stopIfUnsafe(event.getContainer(Object.class));
     } else if (event instanceof ConsumerRetryAuthEvent
-        && event.getContainer(Object.class) instanceof AbstractMessageListenerContainer<?, ?> container) {
+        && event.getContainer(Object.class)
+            instanceof AbstractMessageListenerContainer<?, ?> container) {
       PollGuard.stopIfAuthorizationRetryDropsRecords(container);
     } else if (event instanceof ConsumerStoppedEvent) {
       RollbackGuard.releaseThread();

@@ -1,7 +1,5 @@
 package io.verdict.spring;
 
-import org.apache.kafka.common.errors.AuthenticationException;
-import org.apache.kafka.common.errors.AuthorizationException;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -13,6 +11,8 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.beans.DirectFieldAccessor;
@@ -80,16 +80,19 @@ final class PollGuard implements MethodInterceptor {
   }
 
   /** With {@code authExceptionRetryInterval}, the error handler does not get such a failure. */
-  static void stopIfAuthorizationRetryDropsRecords(AbstractMessageListenerContainer<?, ?> container) {
+  static void stopIfAuthorizationRetryDropsRecords(
+      AbstractMessageListenerContainer<?, ?> container) {
     Exception harmless = HARMLESS_FAILURE.get();
     HARMLESS_FAILURE.remove();
     if (new DirectFieldAccessor(container).getPropertyValue(FACTORY_FIELD) instanceof GuardedFactory
-        && !(harmless instanceof AuthorizationException || harmless instanceof AuthenticationException)) {
+        && !(harmless instanceof AuthorizationException
+            || harmless instanceof AuthenticationException)) {
       stopContainer(container, /* failure= */ null);
     }
   }
 
-  private static void stopContainer(MessageListenerContainer container, @Nullable Exception failure) {
+  private static void stopContainer(
+      MessageListenerContainer container, @Nullable Exception failure) {
     ExternalFailures.stopContainer(
         container,
         ("The consumer of listener '%s' has failed outside the listener, and may have dropped"

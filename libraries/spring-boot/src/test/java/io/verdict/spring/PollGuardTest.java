@@ -1,17 +1,17 @@
 package io.verdict.spring;
 
-import org.apache.kafka.common.errors.AuthorizationException;
-import java.time.Duration;
 import static io.verdict.spring.ListenerFixture.LISTENER_ID;
 import static io.verdict.spring.ListenerFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
