@@ -15,7 +15,7 @@ class MinimalTimingTest {
   @Test
   void demotesNoIdleControllerWithSeveralEventLoops() {
     Scenario scenario = Scenario.startCluster(3, 3, 1);
-    scenario.cluster.nodes.forEach(MinimalTimingTest::restartNode);
+    scenario.cluster.nodes.forEach(node -> restartNode(node, TIMING));
     scenario.runFor(Duration.ofSeconds(5));
 
     for (int count = 0; count < 100; count++) {
@@ -28,7 +28,7 @@ class MinimalTimingTest {
     }
   }
 
-  private static void restartNode(SimulatedNode node) {
+  static void restartNode(SimulatedNode node, Timing timing) {
     NodeConfig config = node.config;
     node.killProcess();
     node.setLoopCount(2);
@@ -41,7 +41,7 @@ class MinimalTimingTest {
             config.advertisedListener(),
             config.rack(),
             config.shardCount(),
-            TIMING);
+            timing);
     node.startProcess();
   }
 }

@@ -134,10 +134,13 @@ public record ReplicationTiming(Timing timing) {
 
   /**
    * Returns how long the first election after a restart waits for a voter that runs but does not
-   * answer. That voter may have to finish its start, and to replace a connection.
+   * answer. That voter may have to finish its start, and to replace a connection. The limit leaves
+   * a resolution the time for a leader timeout, a vote, the leader's first entry and its own entry.
    */
   public long getVoterTimeoutNanos() {
-    return new NodeTiming(timing).getWitnessTimeoutNanos() + getReconnectTimeoutNanos();
+    return Math.min(
+        new NodeTiming(timing).getWitnessTimeoutNanos() + getReconnectTimeoutNanos(),
+        PromiseLimits.RESOLVE_NANOS - 6 * timing.getDurableResponseNanos());
   }
 
   /** Returns how long a replica waits for entries or a snapshot chunk before it asks again. */

@@ -10,7 +10,7 @@ public interface PositionRecorder {
   /** Records that the node at the other end of {@code connection} has synced {@code position}. */
   void recordPosition(Connection connection, long position);
 
-  /** Returns the latest run of {@code nodeId} that has taken part in a startup check, if any. */
+  /** Returns the latest run of {@code nodeId} since a startup check, unless it has exited. */
   default @Nullable NodeIdentity findStartedRun(int nodeId) {
     return null;
   }

@@ -33,6 +33,7 @@ public final class PositionStore {
   /** By node id, when any event loop has last reported this node's own position. */
   private final Map<Integer, Long> reportTimesNanos = new TreeMap<>();
 
+  /** The latest known run of each node, until that node refuses connections. */
   private final Map<Integer, NodeIdentity> startedRunsByNodeId = new TreeMap<>();
 
   private volatile Location location;
@@ -75,6 +76,10 @@ public final class PositionStore {
   /** Notes a run that has sent this node a startup query, or has answered this node's. */
   public synchronized void recordStartedRun(NodeIdentity run) {
     startedRunsByNodeId.put(run.nodeId(), run);
+  }
+
+  synchronized void removeStartedRun(NodeIdentity run) {
+    startedRunsByNodeId.remove(run.nodeId(), run);
   }
 
   synchronized @Nullable NodeIdentity findStartedRun(int nodeId) {
@@ -146,6 +151,9 @@ public final class PositionStore {
     if (evidence != null && evidence.incarnationId() != node.incarnationId()) {
       return evidence;
     }
+    if (evidence == null) {
+      replaceStartedRun(node);
+    }
     if (evidence == null || evidence.position() < position) {
       evidenceByDirectoryId.put(node.directoryId(), new Evidence(node.incarnationId(), position));
       dirty = true;
@@ -156,11 +164,17 @@ public final class PositionStore {
   /** Moves on to the run of {@code node}, which contains {@code confirmedEvidence}. */
   synchronized void recordConfirmation(NodeIdentity node, Evidence confirmedEvidence) {
     if (confirmedEvidence.equals(getEvidence(node))) {
+      replaceStartedRun(node);
       // WAL positions continue across runs, and a copy from before this run lacks its id.
       evidenceByDirectoryId.put(
           node.directoryId(), new Evidence(node.incarnationId(), confirmedEvidence.position()));
       dirty = true;
     }
+  }
+
+  /** This node may have missed the startup query of {@code run}, which has begun to serve. */
+  private void replaceStartedRun(NodeIdentity run) {
+    startedRunsByNodeId.replace(run.nodeId(), run);
   }
 
   /** Writes the file if anything changed. It blocks, and one thread at a time calls it. */

@@ -105,6 +105,7 @@ public final class RollbackDetector implements PositionRecorder {
             handleConflict(connection);
           }
         });
+    context.cluster().addListener(new ExitDetector(context, store));
     dispatcher.addOpenListener(this::addConnection);
     dispatcher.addCloseListener(
         (connection, reason) -> {
