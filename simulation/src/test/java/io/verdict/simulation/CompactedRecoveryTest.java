@@ -174,6 +174,27 @@ class CompactedRecoveryTest {
     assertThat(listFormerLogs(follower)).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "catch-up-recovery-serves-overwritten-values: a full follower deletes its former log",
+      withExceptions = MultipleFailuresError.class)
+  void keepsTheKeysOfASurvivorWhoseDiskFilledDuringItsCatchUp() throws IOException {
+    List<SimulatedNode> hosts = createTopic(3, 1);
+    SimulatedNode follower = hosts.get(2);
+    interruptCopyAfterFirstChunk(follower);
+    assertThat(listFormerLogs(follower)).hasSize(1);
+    fillDisk(follower);
+    scenario.runFor(Duration.ofSeconds(15));
+    follower.disk.clearFaults();
+
+    Findings findings = recoverWithout(hosts.subList(0, 2));
+
+    assertThat(findRecoveredGroup(findings).incomplete()).isTrue();
+    Set<String> keys = readKeys();
+    assertThat(keys).contains("key0");
+    assertAll(() -> assertThat(keys).contains("key1", "key2", "key3"));
+  }
+
   private static List<String> listFormerLogs(SimulatedNode node) {
     return node.disk.listFiles().stream()
         .filter(path -> path.matches("former-group-[^/]+/checkpoint/current"))

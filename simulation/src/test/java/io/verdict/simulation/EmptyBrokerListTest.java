@@ -69,6 +69,7 @@ class EmptyBrokerListTest {
     connection.sendRequest(
         new FindCoordinatorRequestData().setCoordinatorKeys(List.of("group")), response -> {});
     scenario.runFor(ofSeconds(10));
+    assertThat(connection.isClosed()).isFalse();
     scenario.cluster.brokers.forEach(SimulatedNode::startProcess);
     scenario.runFor(ofSeconds(5));
 

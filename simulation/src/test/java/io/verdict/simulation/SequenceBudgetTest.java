@@ -51,7 +51,8 @@ class SequenceBudgetTest {
   @Test
   void fullBudgetStopsOnlyTheNewPartitionAndLetsItsRetryCommitOnce() {
     assertThat(commitRecords("orders")).isInstanceOf(Committed.class);
-    scenario.runFor(ofMillis(200));
+    // The leader of audit may follow orders, and charges its budget only once it applies the write.
+    scenario.waitUntil(ofSeconds(1), () -> hasSequenceStateOnEveryReplica("orders"));
 
     CompletableFuture<Outcome> blocked = startCommit("blocked", "audit");
     for (int round = 0; round < 50; round++) {
@@ -116,6 +117,12 @@ class SequenceBudgetTest {
                 topic ->
                     new ProducerRecord<byte[], byte[]>(topic, 0, null, Topics.createValue(0, 0, 0)))
             .toList());
+  }
+
+  private boolean hasSequenceStateOnEveryReplica(String topic) {
+    int groupId = scenario.cluster.getMetadata().getTopic(topic).groupIds()[0];
+    return scenario.cluster.getHosts(groupId).stream()
+        .allMatch(node -> node.findPartition(groupId).getState().sequences.getSize() > 0);
   }
 
   private long getEndOffset(String topic) {

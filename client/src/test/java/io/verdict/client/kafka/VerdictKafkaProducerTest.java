@@ -220,12 +220,16 @@ class VerdictKafkaProducerTest {
       CompletableFuture<Void> commit = CompletableFuture.runAsync(producer::commitTransaction);
       waitUntilBlocked(commit, written, 1);
       assertThat(cluster.getCommittedRecords().size()).isZero();
+      FutureTask<Void> close = new FutureTask<>(producer::close, null);
       if (closesMeanwhile) {
-        startCallUntilTimedWait(producer::close);
+        startCallUntilTimedWait(close);
       }
 
       written.complete(null);
       commit.get();
+      if (closesMeanwhile) {
+        close.get();
+      }
       assertThat(send.get().hasOffset()).isTrue();
     }
   }
@@ -264,6 +268,7 @@ class VerdictKafkaProducerTest {
     var commit = CompletableFuture.runAsync(producer::commitTransaction, newThread);
     waitUntilBlocked(commit, written, 1);
     Thread closer = startCallUntilTimedWait(producer::close);
+    assertThat(closer.isAlive()).isTrue();
     assertThat(cluster.getCommittedRecords().size()).isZero();
 
     written.complete(null);

@@ -35,6 +35,7 @@ class ListenerSendInterceptorTest {
   private final ListenerFixture fixture = new ListenerFixture();
   private final List<String> writtenValues = new CopyOnWriteArrayList<>();
   private final AtomicInteger attemptCount = new AtomicInteger();
+  private boolean isTemplateBean;
 
   /** The address of the producer that the factory creates before the mock replaces it. */
   private final ServerSocket idleServer = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
@@ -65,6 +66,7 @@ class ListenerSendInterceptorTest {
   @Test
   void skipsNoRecordBesideANativeProducerWithoutTransactions() throws InterruptedException {
     fixture.producerProperties.clear();
+    isTemplateBean = true;
     fixture.context.registerBean(MockVerdictProducer.class);
 
     runListener(new TimeoutException("delivery.timeout.ms has elapsed"));
@@ -85,7 +87,9 @@ class ListenerSendInterceptorTest {
         });
     KafkaTemplate<String, String> template = new KafkaTemplate<>(producers);
     template.setAllowNonTransactional(true);
-    fixture.context.registerBean("chargeTemplate", KafkaTemplate.class, () -> template);
+    if (isTemplateBean) {
+      fixture.context.registerBean("chargeTemplate", KafkaTemplate.class, () -> template);
+    }
     fixture.context.registerBean(
         RecordListener.class,
         () ->
