@@ -26,6 +26,7 @@
   - The survivor exports no snapshot until it has filled all ranges. Another replica could otherwise take over, and replace them by empty chunks.
   - A survivor without any chunk must not treat the range as deleted by retention.
 - **Its limits:** a transaction without a marker in the former log is omitted, like the other records that the recovery loses. A follower whose disk is full deletes its former logs if a live leader has the records, because the catch-up needs that space.
+  `keepsTheKeysOfASurvivorWhoseDiskFilledDuringItsCatchUp` is expected to fail.
 - **Its cost:** a catching-up follower holds its former log too, and syncs that log's segments once before the snapshot. After such a recovery the partition has one replica, and its readers wait, until the ranges are filled. That waits for space on a full disk.
 - **Tests of the merge:** `keepsTheKeysThatTheOnlySurvivorHadBeforeItsCatchUp` and the four tests after it, and [a script](../../reproductions/catch-up-recovery-loses-keys/README.md).
 - **Tests:** in `CompactedRecoveryTest`, `servesNoOverwrittenValueFromAFollowerThatInstalledASnapshot`, `servesNoOverwrittenValueFromAFullFollowerDuringItsCatchUp`, `servesNoOverwrittenValueFromTheChunkOfAnEarlierPass`, `servesNoChunkOfAnEarlierPassDirectlyAfterTheRecovery` and `keepsTheChunkOfAnEarlierPassIfTheSurvivorDiscardedNoLaterRecord`.

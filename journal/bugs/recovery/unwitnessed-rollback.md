@@ -11,6 +11,7 @@
   The limit of 6 s keeps a resolution within its 10 s, and exceeds the test's outage of 5 s.
 - **Limit:** the commit is lost if B is down, or counts as failed. For a B that is down no fix exists: the disks and messages of A and C equal those after a power failure that destroys B before A's fsync, and that majority must continue.
 - **Test:** `RecentRollbackTest`, for shards and partitions, and [a script](../../reproductions/recent-rollback-loses-commit/README.md).
+  `keepsACommitWhoseWitnessNeedsTenSecondsToStart` and `keepsACommitWhoseWitnessPausesForTwoSeconds` are expected to fail.
 
 ## Why no write can carry the position
 
