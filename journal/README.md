@@ -135,4 +135,6 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [The soak test](experiments/soak.md)
 - [Trade-offs measured both ways](experiments/trade-offs.md)
 - [The stalls and lesser doubts of release 0.2](experiments/unexplained-stalls.md)
+- [Regressions of the speed work in flow control](experiments/credit-regressions.md)
+- [Which known issues cannot be fixed](experiments/review-of-unfixable-issues.md)
 - [Where the time goes](experiments/where-the-time-goes.md)

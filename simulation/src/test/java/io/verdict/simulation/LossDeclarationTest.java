@@ -2,6 +2,7 @@ package io.verdict.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.verdict.client.Aborted;
 import io.verdict.client.ClusterLoss;
@@ -29,6 +30,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** When and in which version a loss is declared, and what it refuses until it is acknowledged. */
 class LossDeclarationTest {
@@ -123,6 +126,27 @@ class LossDeclarationTest {
       assertThat(application.waitFor(producer.commitTransactionAsync(producer.beginTransaction())))
           .isInstanceOf(Committed.class);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "a producer reopens after a transaction of a lost epoch, whatever the loss has removed",
+      withExceptions = MultipleFailuresError.class)
+  void replacedProducerCommitsNothingAfterARestoreLosesItsSuccessor() throws IOException {
+    var replaced = clients.openProducer("checkout");
+    ClusterCopy backup = ClusterCopy.createBackup(scenario, clients.getNow());
+    startNodes();
+    clients.commitNewKey(clients.openProducer("checkout"), "successor");
+    restoreNodes(backup);
+    clients.acknowledgeLoss(clients.getLoss());
+    assertThat(clients.waitFor(replaced.commitTransactionAsync(replaced.beginTransaction())))
+        .isInstanceOf(Aborted.class);
+    scenario.runFor(Duration.ofSeconds(1));
+
+    var actual = clients.waitFor(replaced.commitTransactionAsync(replaced.beginTransaction()));
+
+    assertAll(() -> assertThat(actual).isNotInstanceOf(Committed.class));
   }
 
   @Test

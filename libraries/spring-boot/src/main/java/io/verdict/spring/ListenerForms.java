@@ -19,6 +19,7 @@ import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.kafka.core.ConsumerFactory;
 import org.springframework.kafka.listener.AbstractMessageListenerContainer;
 import org.springframework.kafka.listener.BatchMessageListener;
+import org.springframework.kafka.listener.CommonErrorHandler;
 import org.springframework.kafka.listener.ContainerProperties;
 import org.springframework.kafka.listener.ContainerProperties.AckMode;
 import org.springframework.kafka.listener.DelegatingMessageListener;
@@ -85,10 +86,11 @@ final class ListenerForms {
       defect = "enable.auto.commit is true. Set it to false";
     } else if (properties.isFixTxOffsets()
         && (properties.isPauseImmediate()
+            || (manager == null && retainsFailedRecords(container))
             || (isBatchListener && properties.isSubBatchPerPartition()))) {
       defect =
-          "fixTxOffsets commits the end of a poll that pauseImmediate or"
-              + " subBatchPerPartition has left incomplete. Set one of them to false";
+          "fixTxOffsets commits the end of a poll that pauseImmediate, subBatchPerPartition or an"
+              + " error handler without seekAfterError has left incomplete. Set fixTxOffsets to false";
     } else if (manager != null && !(manager instanceof KafkaAwareTransactionManager)) {
       defect =
           "its container's transaction manager does not commit offsets. Give the container a"
@@ -104,6 +106,11 @@ final class ListenerForms {
               + " AfterRollbackProcessor, or use a record listener";
     }
     return Optional.ofNullable(defect);
+  }
+
+  private static boolean retainsFailedRecords(AbstractMessageListenerContainer<?, ?> container) {
+    CommonErrorHandler handler = VerdictErrorHandler.findApplicationHandler(container);
+    return handler != null && !handler.seeksAfterHandling();
   }
 
   static boolean mayCommitLostPartitions(AbstractMessageListenerContainer<?, ?> container) {

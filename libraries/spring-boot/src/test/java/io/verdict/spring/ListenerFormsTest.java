@@ -218,6 +218,15 @@ class ListenerFormsTest {
               fixture.factory.getContainerProperties().setPauseImmediate(true);
             }),
         createForm(
+            SynchronousListener.class,
+            "without seekAfterError",
+            fixture -> {
+              var handler = new DefaultErrorHandler();
+              handler.setSeekAfterError(false);
+              fixture.factory.setCommonErrorHandler(handler);
+              fixture.factory.getContainerProperties().setFixTxOffsets(true);
+            }),
+        createForm(
             RetryTopicListener.class,
             "returns java.util.concurrent.CompletableFuture",
             fixture ->

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.channel.unix.Socket;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.verdict.protocol.ThrottledLog;
@@ -222,7 +223,15 @@ final class NettyConnection extends ByteToMessageDecoder
     markClosed(CloseReason.LOCAL, "Closed locally");
     EventLoop.Timer closeTimer = loop.schedule(CLOSE_TIMEOUT_NANOS, openChannel::close);
     openChannel.closeFuture().addListener(unused -> closeTimer.cancel());
-    openChannel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    // Input for a closed socket resets it, which discards its unsent bytes. So the remote end
+    // closes
+    // first, unless it is a client, which must not keep a descriptor of this node.
+    openChannel
+        .writeAndFlush(Unpooled.EMPTY_BUFFER)
+        .addListener(
+            clientLimits == null
+                ? unused -> ((DuplexChannel) openChannel).shutdownOutput()
+                : ChannelFutureListener.CLOSE);
   }
 
   @Override

@@ -39,6 +39,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -48,6 +49,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -270,6 +272,25 @@ class NettyNetworkTest {
     address = new Address("localhost", address.port());
     connectAndSend(0, REQUEST);
     assertThat(clientHandler.messages.take()).isEqualTo(REQUEST);
+  }
+
+  /** A response to a closed socket would reset it, and discard what it has yet to send. */
+  @Test
+  void writesBufferedMessagesBeforeClosingAlthoughAResponseArrives() throws Exception {
+    serverHandler.delay = Duration.ofMillis(200);
+    serverHandler.reply = REQUEST;
+    Connection connection = connectAndSend(2);
+    clientHandler.peers.take();
+    clientLoop.execute(
+        () -> {
+          connection.send(REQUEST);
+          connection.send(createWrite(new byte[2 << 20]));
+          connection.close();
+        });
+
+    serverHandler.closeReasons.take();
+
+    assertThat(serverHandler.messages).hasSize(2).last().isInstanceOf(Write.class);
   }
 
   @Test
@@ -715,6 +736,7 @@ class NettyNetworkTest {
     volatile Message reply;
     volatile RuntimeException failure;
     volatile String threadName;
+    volatile Duration delay = Duration.ZERO;
 
     @Override
     public void onOpen(Connection connection) {
@@ -725,6 +747,7 @@ class NettyNetworkTest {
     public void onMessage(Connection connection, Message message) {
       threadName = Thread.currentThread().getName();
       messages.add(message);
+      LockSupport.parkNanos(delay.toNanos());
       if (echoing) {
         connection.send(reply == null ? message : reply);
       }
