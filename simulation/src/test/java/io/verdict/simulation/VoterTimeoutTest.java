@@ -53,6 +53,20 @@ class VoterTimeoutTest {
     assertResolvedAfterRestart(ofSeconds(3));
   }
 
+  @Test
+  void followersThatHaveCaughtUpWaitForNoVoter() {
+    restartedNode.killProcess();
+    scenario.runFor(ofSeconds(3));
+    restartedNode.startProcess();
+    scenario.waitUntilReplicated();
+    startWithoutServing();
+    failingNode.getProcess().pause();
+    scenario.runFor(ofSeconds(10));
+
+    scenario.deposeLeaders();
+    assertResolved(ofSeconds(3));
+  }
+
   @ParameterizedTest
   @CsvSource({"300,500,200", "960,20,20", "20,960,20", "20,20,960"})
   void resolvesInTimeBesideAVoterThatHangsInItsStart(
@@ -90,7 +104,10 @@ class VoterTimeoutTest {
     scenario.runFor(ofSeconds(10));
     restartedNode.startProcess();
     scenario.waitUntil(ofSeconds(10), restartedNode::isServing);
+    assertResolved(timeout);
+  }
 
+  private void assertResolved(Duration timeout) {
     var outcomes = resolveKeys("later");
     scenario.waitUntil(timeout, outcomes::isDone);
     assertThat(outcomes).isCompleted();

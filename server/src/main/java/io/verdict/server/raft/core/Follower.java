@@ -45,6 +45,7 @@ final class Follower implements Role {
   private boolean canStage;
 
   private boolean isClosed;
+  private boolean hasCaughtUp;
   private long leaderCommitIndex;
   private @Nullable List<LogEntry> stagedEntries;
 
@@ -68,8 +69,14 @@ final class Follower implements Role {
     canStage = false;
     isClosed = true;
     log.getRollbackGuard().restartWait();
+    verifyIfCaughtUp();
+  }
+
+  /** It cannot wait for {@link #close}, because a follower answers and requests pre-votes. */
+  private void verifyIfCaughtUp() {
     // Only a commit of its own term shows that the leader knows all earlier ones.
-    if (matchIndex >= leaderCommitIndex && log.getLastTerm() == term) {
+    if (!hasCaughtUp && matchIndex >= leaderCommitIndex && log.getLastTerm() == term) {
+      hasCaughtUp = true;
       log.getRollbackGuard().markVerified();
     }
   }
@@ -151,6 +158,7 @@ final class Follower implements Role {
   }
 
   private void applyEntries(long commitIndex) {
+    verifyIfCaughtUp();
     log.commitEntries(commitIndex);
     appliedIndex = log.getCommitIndex();
   }
