@@ -68,6 +68,7 @@ class MessageGuardTest {
             "Trace",
             "TransactionOwner",
             "TransactionStatus",
+            "TransferProgress",
             "WriteOffsetsResponse",
             "WriteResponse");
   }
