@@ -75,14 +75,7 @@ final class ConsumeCommand implements Callable<Integer> {
     if (maxRecordCount < 1) {
       throw new IllegalArgumentException("--max-messages must be positive, not " + maxRecordCount);
     }
-    Map<String, Object> properties = new HashMap<>(client.readProperties());
-    properties.put("isolation.level", "read_committed");
-    properties.put("enable.auto.commit", false);
-    properties.put("allow.auto.create.topics", false);
-    properties.putIfAbsent("auto.offset.reset", "earliest");
-    properties.putIfAbsent("enable.metrics.push", false);
-    properties.putIfAbsent("fetch.max.wait.ms", 100);
-    properties.putAll(ConsumerDefaults.resolveSettings(properties));
+    Map<String, Object> properties = resolveProperties(client.readProperties());
     try (KafkaConsumer<byte[], byte[]> consumer =
         new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
       List<TopicPartition> partitions = findPartitions(consumer);
@@ -182,5 +175,19 @@ final class ConsumeCommand implements Callable<Integer> {
         value,
         value == null ? record.value() : null,
         headers);
+  }
+
+  static Map<String, Object> resolveProperties(Map<String, String> userProperties) {
+    Map<String, Object> properties = new HashMap<>(userProperties);
+    properties.put("isolation.level", "read_committed");
+    properties.put("enable.auto.commit", false);
+    properties.put("allow.auto.create.topics", false);
+    properties.putIfAbsent("auto.offset.reset", "earliest");
+    properties.putIfAbsent("enable.metrics.push", false);
+    properties.putIfAbsent("fetch.max.wait.ms", 100);
+    // A terminal may be behind a slow link, and a response contains at least one whole batch.
+    properties.putIfAbsent("request.timeout.ms", (int) PROGRESS_TIMEOUT.toMillis());
+    properties.putAll(ConsumerDefaults.resolveSettings(properties));
+    return properties;
   }
 }
