@@ -28,6 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class CongestionTest extends SimulatedClientFixture {
   private static final int WARM_UP_STEP_COUNT = 3_000;
@@ -479,6 +481,18 @@ class CongestionTest extends SimulatedClientFixture {
 
   @Test
   void admitsCallsForOtherPartitionsIfASlowBrokerHasMostOfTheBytes() {
+    checkCallsBesideASlowBroker(/* hasFlushes= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no call overtakes a flush that has waited too long for the total credit",
+      withExceptions = MultipleFailuresError.class)
+  void admitsCallsForOtherPartitionsWhileFlushesWaitForASlowBroker() {
+    checkCallsBesideASlowBroker(/* hasFlushes= */ true);
+  }
+
+  private void checkCallsBesideASlowBroker(boolean hasFlushes) {
     cluster.poolShareBytes = POOL_SHARE_BYTES;
     List<CompletableFuture<Outcome>> otherCalls = new ArrayList<>();
 
@@ -497,6 +511,11 @@ class CongestionTest extends SimulatedClientFixture {
       otherCalls.add(producer.commitRecordsAsync("small-" + step, List.of(createRecord(1, "x"))));
       if (step % 10 == 0) {
         cluster.deliverOldestHeldRequest();
+      }
+      if (hasFlushes && step % 100 == 50) {
+        Transaction transaction = producer.beginTransaction();
+        producer.sendRecord(transaction, createRecord(0, "x"));
+        var unusedCommit = producer.commitTransactionAsync(transaction);
       }
       runForMillis(10);
     }
