@@ -1,6 +1,6 @@
 # Changed tests of 0.5
 
-This independent review reads every change of an existing test or script from 8178240d to 3a039256. No passing test became an expected failure, and no seed changed.
+This independent review reads every change of an existing test or script from 8178240d to aa629d99. No passing test became an expected failure, and no seed changed.
 
 ## Weaker, and repaired
 
@@ -31,6 +31,7 @@ This independent review reads every change of an existing test or script from 81
 - **`VerdictAutoConfigurationTest`** is new, and was rewritten once. It now reads the settings that a consumer gets, with the same expected values.
 - **`RecentRollbackTest`** keeps its outage of 5 s. The fix waits for 6 s, so two new expected failures show the cases beyond it.
 - **`ShardFailoverTest`** lost a setup that opened connections, and **`PipelinedCommitTest`** gained assertions, so both are stricter.
+- **`MessageGuardTest`** lists the new `TransferProgress`, which a node sends to clients.
 - The other changes add cases, remove `@ExpectedToFail` with the same or stricter assertions, move helpers, or follow a signature.
 
 ## The script `deferred-copies-exhaust-disk-reserve`
