@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -493,6 +494,9 @@ class CongestionTest extends SimulatedClientFixture {
   }
 
   private void checkCallsBesideASlowBroker(boolean hasFlushes) {
+    // An overloaded producer would refuse to begin them.
+    List<Transaction> transactions =
+        Stream.generate(producer::beginTransaction).limit(hasFlushes ? 80 : 0).toList();
     cluster.poolShareBytes = POOL_SHARE_BYTES;
     List<CompletableFuture<Outcome>> otherCalls = new ArrayList<>();
 
@@ -512,8 +516,8 @@ class CongestionTest extends SimulatedClientFixture {
       if (step % 10 == 0) {
         cluster.deliverOldestHeldRequest();
       }
-      if (hasFlushes && step % 100 == 50) {
-        Transaction transaction = producer.beginTransaction();
+      if (hasFlushes && step % 10 == 0 && step >= 300) {
+        Transaction transaction = transactions.get(step / 10);
         producer.sendRecord(transaction, createRecord(0, "x"));
         var unusedCommit = producer.commitTransactionAsync(transaction);
       }
