@@ -8,3 +8,13 @@
 - **The same cost elsewhere:** after each change of the ACLs, passwords or quotas, `Authorizer` scanned all ACLs once per principal and operation. It now groups them by principal once.
 - **Cost:** while a client waits for its turn, it learns of no new leader either. The feed keeps its latest snapshot in decoded form too.
 - **Test:** `MetadataFeedTest`.
+
+## The remaining snapshots
+
+The script still failed once on busy cores, with 48 `OVERLOADED` checkouts directly after the creations. A profile showed 87% of the broker's samples in filtered snapshots, for about 2 s.
+
+- **Cause:** a producer that attaches with current metadata, as to its second gateway, got a snapshot at the next change, in case another node had other super users. So the first creation cost 300 snapshots.
+- **Fix:** a restricted producer gets deltas from its version on. Two nodes filter equally for a principal that both restrict. Super users and administrative clients still get the snapshot.
+  In one profile each, the broker's samples around the creations fell from 1,153 to 155 (about 80 when idle), and the creations took 1.0 s instead of 1.6 s.
+- **Cost:** a running producer whose principal leaves `super.users` keeps outdated entries for the topics that it may no longer see. Its writes are still authorized by the nodes.
+- **Left:** an ACL for `User:*` still costs one filtered snapshot per principal.

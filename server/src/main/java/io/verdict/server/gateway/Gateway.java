@@ -184,7 +184,7 @@ public final class Gateway implements ClusterView.Listener {
     if (cluster.isMetadataCaughtUp()) {
       Map<Connection, Long> subscriptions = new LinkedHashMap<>(pendingSubscriptions);
       pendingSubscriptions.clear();
-      subscriptions.forEach(feed::addSubscriber);
+      subscriptions.forEach(feed::addProducer);
     }
   }
 

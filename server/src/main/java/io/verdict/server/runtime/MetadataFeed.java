@@ -74,10 +74,25 @@ public final class MetadataFeed {
 
   /** Sends {@code connection} everything after {@code version}, from now on. */
   public void addSubscriber(Connection connection, long version) {
+    startSubscription(connection, version, /* mayKeepHiddenTopics= */ false);
+  }
+
+  /**
+   * A producer lists no topics, so it may keep those that it saw as a super user. Otherwise the
+   * next change would cost one filtered snapshot for each principal that has attached since.
+   */
+  public void addProducer(Connection connection, long version) {
+    startSubscription(connection, version, /* mayKeepHiddenTopics= */ true);
+  }
+
+  private void startSubscription(Connection connection, long version, boolean mayKeepHiddenTopics) {
+    Peer peer = connection.getPeer();
     Subscriber subscriber = new Subscriber();
     subscriber.version = version;
     subscriber.needsSnapshot =
-        authorizer.getPolicy().enforced() && connection.getPeer().node() == null;
+        authorizer.getPolicy().enforced()
+            && peer.node() == null
+            && !(mayKeepHiddenTopics && isRestricted(peer));
     subscribers.put(connection, subscriber);
     publishOrQueue(connection, subscriber);
     serveWaitingPrincipals();

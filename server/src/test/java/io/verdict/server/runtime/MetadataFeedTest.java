@@ -49,6 +49,24 @@ class MetadataFeedTest {
   }
 
   @Test
+  void sendsNoSnapshotToARestrictedProducerThatAttachesWithCurrentMetadata() {
+    createTopic("first");
+    RecordingConnection producer = new RecordingConnection(null, getPrincipal(0));
+    RecordingConnection admin = new RecordingConnection(null, getPrincipal(0));
+    loop.execute(() -> feed.addProducer(producer, image.getVersion()));
+    loop.execute(() -> feed.addSubscriber(admin, image.getVersion()));
+    publishUpdates();
+
+    createTopic("second");
+    publishUpdates();
+
+    assertThat(producer.responses).hasSize(1);
+    assertThat(List.of(producer, admin))
+        .map(MetadataFeedTest::countSnapshots)
+        .containsExactly(0L, 1L);
+  }
+
+  @Test
   void yieldsBetweenLargeSnapshotsAndDelaysNoOtherPrincipalsDelta() {
     IntStream.range(0, 5_000).forEach(index -> createTopic("unrelated-topic-" + index));
     List<RecordingConnection> clients = subscribeTenants(20);
