@@ -16,5 +16,5 @@ The script still failed once on busy cores, with 48 `OVERLOADED` checkouts direc
 - **Cause:** a producer that attaches with current metadata, as to its second gateway, got a snapshot at the next change, in case another node had other super users. So the first creation cost 300 snapshots.
 - **Fix:** a restricted producer gets deltas from its version on. Two nodes filter equally for a principal that both restrict. Super users and administrative clients still get the snapshot.
   In one profile each, the broker's samples around the creations fell from 1,153 to 155 (about 80 when idle), and the creations took 1.0 s instead of 1.6 s.
-- **Cost:** a running producer whose principal leaves `super.users` keeps outdated entries for the topics that it may no longer see. Its writes are still authorized by the nodes.
+- **Cost:** a running producer whose principal leaves `super.users` keeps outdated entries for the topics that it may no longer see. The nodes still check the ACLs of each write.
 - **Left:** an ACL for `User:*` still costs one filtered snapshot per principal.
