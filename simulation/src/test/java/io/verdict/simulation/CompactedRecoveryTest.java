@@ -134,6 +134,78 @@ class CompactedRecoveryTest {
     assertThat(readKeys()).contains("key0", "key1", "key2", "key3");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 1", "1, 2"})
+  void keepsTheOldValuesOfKeysWhoseUpdatesAreLost(int earlierPassCount, int snapshotCount)
+      throws IOException {
+    List<SimulatedNode> hosts = createTopic(3, earlierPassCount);
+    SimulatedNode follower = hosts.get(2);
+    follower.killProcess();
+    commitRecord("tombstone", "key3", null);
+    for (int index = 0; index < 3; index++) {
+      commitRecord("update" + index, "key" + index, "new" + " ".repeat(VALUE_BYTES));
+    }
+    compactTopic();
+    resumeCopyUntilFirstChunk(follower);
+    if (snapshotCount == 2) {
+      interruptCopyAfterFirstChunk(follower);
+    }
+    assertThat(listFormerLogs(follower)).hasSize(snapshotCount);
+
+    runRecoveryWithout(hosts.subList(0, 2));
+
+    // A reader of the received chunk would skip the old values.
+    assertThat(clients.readBatches(groupId, 0).batches()).isEmpty();
+    scenario.runFor(Duration.ofSeconds(30));
+    scenario.waitUntilReplicated();
+    Map<String, String> values = readLatestValues();
+    assertThat(values.keySet()).contains("key1", "key2");
+    assertThat(values.get("key0")).isEqualTo("new");
+    assertThat(values.get("key3")).isNull();
+    configureTopic("delete.retention.ms", "1000");
+    commitRecord("new", "value");
+    compactTopic();
+    assertThat(readKeys()).containsExactly("key0", "key1", "key2", "new");
+  }
+
+  @Test
+  void keepsTheKeysOfASurvivorWithoutAnyChunkAfterAPolicyChange() throws IOException {
+    List<SimulatedNode> hosts = createTopic(3, 0);
+    dropsFirstChunk = true;
+    interruptCopyAfterFirstChunk(hosts.get(2));
+    configureTopic("cleanup.policy", "delete");
+
+    recoverWithout(hosts.subList(0, 2));
+
+    assertThat(readKeys()).contains("key0", "key1", "key2", "key3");
+  }
+
+  @Test
+  void importsTheKeysOfAFormerLog() throws IOException {
+    List<SimulatedNode> hosts = createTopic(3, 1);
+    SimulatedNode follower = hosts.get(2);
+    interruptCopyAfterFirstChunk(follower);
+    follower.killProcess();
+    scenario.simulation.setInterceptor((source, target, message) -> 0);
+    hosts.subList(0, 2).forEach(SimulatedNode::eraseDisk);
+    scenario.simulation.monitor.resetHistory();
+    new SimulatedRecovery(scenario).recoverCluster(List.of(follower));
+
+    Findings findings = new SimulatedRecovery(scenario).importBroker(follower);
+    scenario.runFor(Duration.ofSeconds(30));
+
+    int index =
+        findings.unknownPartitions().stream()
+            .filter(partition -> partition.groupId() == groupId)
+            .findFirst()
+            .orElseThrow()
+            .partition();
+    groupId =
+        requireNonNull(scenario.cluster.getMetadata().getTopic("__recovered-1")).groupIds()[index];
+    assertThat(readKeys()).contains("key0", "key1", "key2", "key3");
+    assertThat(listFormerLogs(follower)).isEmpty();
+  }
+
   @Test
   void revivesNoDeletedOrAbortedRecordOfAFormerLog() throws IOException {
     List<SimulatedNode> hosts = createTopic(3, 0);

@@ -106,6 +106,8 @@ public final class OfflineLogEditor {
       disk.syncDirectory(SegmentInfo.DIRECTORY);
     }
 
+    StoredFormerLogs.moveLogs(disk, group.groupId(), move.newGroupId());
+
     GroupState moved =
         new GroupState(
             move.newGroupId(),

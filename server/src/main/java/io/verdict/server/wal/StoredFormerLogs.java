@@ -45,6 +45,17 @@ final class StoredFormerLogs implements FormerLogs {
     }
   }
 
+  /** Gives the former logs of {@code groupId} to {@code newGroupId}, on a stopped node. */
+  static void moveLogs(Disk disk, int groupId, int newGroupId) throws IOException {
+    for (String name : disk.listDirectory("")) {
+      Matcher matcher = NAME.matcher(name);
+      if (matcher.matches() && Integer.parseInt(matcher.group(1)) == groupId) {
+        disk.rename(name, getName(newGroupId, Integer.parseInt(matcher.group(2))));
+      }
+    }
+    disk.syncDirectory("");
+  }
+
   private void addNumber(int number) {
     numbers.add(number);
     nextNumber = Math.max(nextNumber, number + 1);
@@ -106,6 +117,10 @@ final class StoredFormerLogs implements FormerLogs {
   }
 
   private String getName(int number) {
-    return PREFIX + log.getGroupId() + "-" + number;
+    return getName(log.getGroupId(), number);
+  }
+
+  private static String getName(int groupId, int number) {
+    return PREFIX + groupId + "-" + number;
   }
 }

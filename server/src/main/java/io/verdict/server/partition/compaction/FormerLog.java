@@ -89,6 +89,14 @@ final class FormerLog {
         && !(log.getEndOffset() < discardedEndOffset && chunk.isOutdatedAt(discardedEndOffset));
   }
 
+  /** Returns whether a pass may have omitted {@code offset} for a record that this log lacks. */
+  boolean mayOmitOffset(long offset) {
+    CompactedLog log = state.compactedLog;
+    return log.containsOffset(offset)
+        && log.getChunk(offset).isFiltered()
+        && log.findMissingRange(baseIndex, firstWriteOffset) != null;
+  }
+
   /** Returns an offset up to which all are stored in the same way as {@code offset}. */
   long getRangeEndOffset(long offset) {
     CompactedLog log = state.compactedLog;

@@ -15,6 +15,7 @@ import io.verdict.server.partition.log.CompactedLog.Chunk;
 import io.verdict.server.partition.log.ControlEntry;
 import io.verdict.server.partition.log.OffsetGaps;
 import io.verdict.server.partition.log.SegmentHeads.Head;
+import io.verdict.server.partition.read.CompactedBatch;
 import io.verdict.server.partition.read.CompactedReader.Page;
 import io.verdict.server.raft.LogReader.Segment;
 import io.verdict.server.raft.Replica;
@@ -95,9 +96,14 @@ public final class PartitionCleaner {
 
   /** Returns an offset below which this replica has no record. */
   public long getDeletedEndOffset() {
-    return partition.getTopicConfig().isCompacted() || log.hasChunks()
+    return needsMaintenance(partition.getTopicConfig())
         ? log.getStartOffset()
         : partition.getFirstWriteOffset();
+  }
+
+  /** A recovered leader may lack all chunks of a topic that is no longer compacted. */
+  private boolean needsMaintenance(TopicConfig config) {
+    return config.isCompacted() || log.hasChunks() || partition.needsFormerLogs();
   }
 
   void appendChunk(LongFunction<ControlEntry> entryFactory, Consumer<ErrorCode> callback) {
@@ -201,7 +207,7 @@ public final class PartitionCleaner {
     if (passContinuation != null && mustYieldPass()) {
       resumePass(ErrorCode.TIMED_OUT);
     }
-    if (!config.isCompacted() && !log.hasChunks()) {
+    if (!needsMaintenance(config)) {
       return;
     }
     List<Segment> segments = replica.getLogReader().getSegments();
@@ -260,8 +266,11 @@ public final class PartitionCleaner {
     }
     // Transactions may be open above the chunks.
     long deletedEndOffset = Math.min(partition.getSourceStartOffset(), log.getEndOffset());
+    OffsetGaps.Gap filteredRange = partition.needsFormerLogs() ? findFilteredRange() : null;
     if (deletedEndOffset > log.getStartOffset()) {
       deleteRecords(deletedEndOffset, error -> continueMaintenance(config, error));
+    } else if (filteredRange != null) {
+      mergeWithFormerLogs(config, filteredRange);
     } else {
       OffsetGaps.Gap range =
           requireNonNullElse(log.findOutdatedRange(partition.getDiscardedEndOffset()), missing);
@@ -271,12 +280,43 @@ public final class PartitionCleaner {
         long endOffset = Math.min(range.endOffset(), partition.getSourceStartOffset());
         replaceRange(config, range, new Page(List.of(), endOffset));
       } else {
-        copyFromFormerLogs(config, range);
+        copyFromFormerLogs(config, range, /* storedBatches= */ List.of());
       }
     }
   }
 
-  private void copyFromFormerLogs(TopicConfig config, OffsetGaps.Gap range) {
+  private OffsetGaps.@Nullable Gap findFilteredRange() {
+    long baseIndex = replica.getLogReader().getSegments().get(0).baseIndex();
+    long discardedEndOffset = partition.getDiscardedEndOffset();
+    return log.findRange(
+        chunk ->
+            chunk.index() > baseIndex
+                && chunk.isFiltered()
+                && !chunk.isOutdatedAt(discardedEndOffset));
+  }
+
+  /**
+   * A received chunk omits the values that lost records have overwritten. All such chunks are
+   * merged, because a restored value's tombstone may be omitted from any later one. That precedes
+   * the missing range, whose replacement allows the deletion of the former logs.
+   */
+  private void mergeWithFormerLogs(TopicConfig config, OffsetGaps.Gap range) {
+    isReadingLostRange = true;
+    partition
+        .getReader()
+        .compactedReader
+        .readStoredPage(
+            range.startOffset(),
+            page -> {
+              isReadingLostRange = false;
+              if (page != null && isCurrent(config)) {
+                copyFromFormerLogs(config, range, page.batches());
+              }
+            });
+  }
+
+  private void copyFromFormerLogs(
+      TopicConfig config, OffsetGaps.Gap range, List<CompactedBatch> storedBatches) {
     ErrorCode error = replica.getAppendError();
     if (error == ErrorCode.DISK_FULL && !replica.hasReserveForCopy()) {
       LOG.warn("Records of a former log wait for disk space: groupId={}", replica.getGroupId());
@@ -296,7 +336,10 @@ public final class PartitionCleaner {
     context
         .compactions()
         .runOnWorker(
-            () -> page.set(reader.readPage(range, context.config().chunkBytes(), timeMillis)),
+            () ->
+                page.set(
+                    reader.readPage(
+                        range, storedBatches, context.config().chunkBytes(), timeMillis)),
             () -> {
               isReadingLostRange = false;
               replaceRange(config, range, requireNonNull(page.get()));

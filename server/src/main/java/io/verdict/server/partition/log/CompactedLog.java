@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,11 @@ public final class CompactedLog {
     /** Returns whether a record below {@code offset} may have overwritten one of its records. */
     public boolean isOutdatedAt(long offset) {
       return indexedEndOffset > 0 && indexedEndOffset < offset;
+    }
+
+    /** Returns whether a pass has created it, and so may have omitted overwritten records. */
+    public boolean isFiltered() {
+      return indexedEndOffset > 0;
     }
   }
 
@@ -217,11 +223,12 @@ public final class CompactedLog {
 
   /** Returns the offsets of the first chunk that is outdated at {@code offset}, or null. */
   public OffsetGaps.@Nullable Gap findOutdatedRange(long offset) {
-    return getChunks().stream()
-        .filter(chunk -> chunk.isOutdatedAt(offset))
-        .findFirst()
-        .map(this::getRange)
-        .orElse(null);
+    return findRange(chunk -> chunk.isOutdatedAt(offset));
+  }
+
+  /** Returns the offsets of the first chunk that matches {@code predicate}, or null. */
+  public OffsetGaps.@Nullable Gap findRange(Predicate<Chunk> predicate) {
+    return getChunks().stream().filter(predicate).findFirst().map(this::getRange).orElse(null);
   }
 
   private OffsetGaps.Gap getRange(Chunk chunk) {

@@ -40,6 +40,10 @@ public record CompactedBatch(
     public static final Codec<Sequence> CODEC = Codec.of(Sequence.class);
   }
 
+  public int countRecords() {
+    return records.length == 0 ? 0 : RecordBatches.getRecordCount(records);
+  }
+
   /** Hashes the producer, the sequence, and what {@link RecordBatches#haveSameRecords} compares. */
   public static byte[] computeDigest(byte[] records) {
     RecordBatch batch = RecordBatches.wrapBatch(records);

@@ -44,6 +44,13 @@ public final class CompactedReader {
       return new ReadResult(ReadResult.Status.OK, buffers, sizeBytes, nextOffset);
     }
 
+    /** Returns whether the page, which was read from {@code offset}, has an unused offset. */
+    private boolean omitsRecord(long offset) {
+      long startOffset = batches.isEmpty() ? offset : Math.min(offset, batches.get(0).baseOffset());
+      return batches.stream().mapToLong(CompactedBatch::countRecords).sum()
+          < nextOffset - startOffset;
+    }
+
     /** kafkajs continues behind a batch's last record, and passes the rest one offset per fetch. */
     private static boolean hasRecordFrom(CompactedBatch batch, long offset) {
       long offsetDelta = offset - batch.baseOffset();
@@ -61,8 +68,25 @@ public final class CompactedReader {
     this.partition = partition;
   }
 
-  /** Reads from {@code offset} to the end of its chunk. Reports null if the read fails. */
+  /**
+   * Reads from {@code offset} to the end of its chunk. Reports null if the read fails, or if former
+   * logs may still add records to that chunk.
+   */
   public void readPage(long offset, Consumer<@Nullable Page> callback) {
+    CompactedLog log = partition.getState().compactedLog;
+    boolean awaitsMerge =
+        !partition.isDeleted()
+            && partition.needsFormerLogs()
+            && log.containsOffset(offset)
+            && log.getChunk(offset).isFiltered();
+    readStoredPage(
+        offset,
+        page ->
+            callback.accept(awaitsMerge && page != null && page.omitsRecord(offset) ? null : page));
+  }
+
+  /** Like {@link #readPage}, but does not wait for the records of former logs. */
+  public void readStoredPage(long offset, Consumer<@Nullable Page> callback) {
     CompactedLog log = partition.getState().compactedLog;
     if (partition.isDeleted()
         || !log.containsOffset(offset)
