@@ -148,7 +148,8 @@ class ReleasedDataIT {
         assertThat(cluster.runClientCommand("user", "list").output()).contains(phase);
         assertThat(cluster.runClientCommand("acl", "list").output()).contains("User:" + phase);
       }
-      assertThat(cluster.runClientCommand("audit").exitCode()).isZero();
+      var audit = cluster.runClientCommand("audit");
+      assertThat(audit.exitCode()).as(audit.output()).isZero();
       for (LocalNode node : cluster.processes().nodes()) {
         assertThat(node.getLogFile()).content().doesNotContain("ERROR", "rejoins as a new member");
       }
