@@ -113,6 +113,7 @@ at the time of its writing, so it may name classes that have since been renamed 
 - [The final figures of release 0.4.0](experiments/final-figures-0.4.md)
 - [The speed work of release 0.5.0, at full size](experiments/figures-0.5.md)
 - [Independent tests of 0.4 on real processes](experiments/independent-tests-0.4.md)
+- [Independent tests of 0.5 after its speed work](experiments/independent-tests-0.5.md)
 - [Compiler options, for the cold start and for failovers](experiments/jit-compilation.md)
 - [The comparison with Apache Kafka](experiments/kafka-comparison.md)
 - [Differences from Kafka, and stream processors](experiments/kafka-differences.md)
